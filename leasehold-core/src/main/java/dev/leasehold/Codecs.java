@@ -146,8 +146,9 @@ public final class Codecs {
    * leasehold migrate} switches. Until then this build stores the earlier version, and refuses a
    * write that the earlier version cannot hold.
    *
-   * <p>Builds are not compared by their code, so <b>declare a new version for every change</b> to
-   * the fields, or to what their bytes mean.
+   * <p>The builds of one version are compared as those of a class without versions are, and must
+   * also have the same fields. No check sees what a number means or what your own codec does, so
+   * <b>declare a new version for every change</b> to what is stored or what it means.
    *
    * @param newest the codec of the last migration's version
    * @throws IllegalArgumentException unless each migration leads to the next version

@@ -20,6 +20,10 @@ import java.util.function.Function;
  * again gives back all that it held. Without one, nothing checks that, a build cannot write until
  * {@code leasehold migrate} has switched to its version, and there is no rollback.
  *
+ * <p>A function up gets the JSON as it is stored, which may have a field, a constant or a subtype
+ * under a former name. A value is not read if the function leaves such a name and would have made
+ * something else of the present one.
+ *
  * <p>What a function down leaves in JSON is compared with the earlier version's fields, constants
  * and subtypes. That has limits:
  *
@@ -32,10 +36,12 @@ import java.util.function.Function;
  *       stops a consumer whose class has only the fields that it needs, as does a version 0 with a
  *       part that is not compared, such as a {@code JsonNode}, a class with {@code JsonTypeInfo},
  *       or one with a getter that is no field's.
- *   <li>Apart from a table's version 0, it does not compare a null, the form of a text, a text in
- *       place of a number or the reverse, or a subtype whose id is outside its object. Nor does it
- *       find a further field inside a class that is stored as an array or by code of its own, or
- *       that has {@code JsonAnySetter}.
+ *   <li>For version 0 of events and timers, and for a version that only builds on release 0.12.0
+ *       have had, it does not compare a null, the form of a text, a text in place of a number or
+ *       the reverse, or a subtype whose id is outside its object. Nor does it find a further field
+ *       inside a class that is stored as an array.
+ *   <li>It never finds one inside a class that is stored by code of its own, or that has {@code
+ *       JsonAnySetter}.
  *   <li>A field that the earlier version lists in {@link Retired} must not hold anything that this
  *       build reads. Where only a class could tell which object is which, as in one that is stored
  *       as an array, that goes for every field of such a name.

@@ -18,13 +18,13 @@ import java.lang.annotation.Target;
  * <p>Such a setter has {@code @JsonSetter} with the retired name, and runs after all other fields
  * have been read. It may fill fields that are unset. If it changes one that is set, the read fails,
  * unless that field is {@link Reinterpreted}. A constructor, a builder or a {@code @JsonAnySetter}
- * that converts needs that annotation too. Keep the setter until every value has been rewritten.
- * <b>Old builds read a moved value without the field</b>, and nothing moves it back, so prefer
- * {@link Codecs#versioned}.
+ * that converts needs that annotation too. A build without the setter is refused until every value
+ * has been rewritten. <b>Old builds read a moved value without the field</b>, and nothing moves it
+ * back, so prefer {@link Codecs#versioned}.
  *
  * <p>An inner object may keep a retired field's contents in a {@code transient} field, for its
- * holder's setter to move on. The read fails if the holder takes the inner object in its
- * constructor and has setters too, or has a {@code @JsonAnySetter} or a deserializer.
+ * holder's setter to move on. The read fails if the holder moves them in its constructor into a
+ * field that a setter would replace, or has a {@code @JsonAnySetter} or a deserializer.
  *
  * <p>A class that is stored as an array can drop only its last places, and must list each name that
  * they have had. A field that a rollback brings back is held while a build that drops it runs. Once

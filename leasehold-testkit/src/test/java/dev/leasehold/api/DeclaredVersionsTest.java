@@ -2,7 +2,6 @@ package dev.leasehold.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -26,6 +25,7 @@ import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.UnverifiedRetryException;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.testkit.EmbeddedCluster;
 import dev.leasehold.testkit.Fault;
 import java.time.Duration;
@@ -179,8 +179,12 @@ class DeclaredVersionsTest {
       cluster.migrate("player", version);
 
       assertThat(byGold.atLeast(0).keys(null, 10).items()).containsExactly("bo", "ada");
-      assertThat(byWallet.atLeast(0).keys(null, 10).items()).hasSize(2 * version);
+      if (version == 1) {
+        assertThat(byWallet.atLeast(0).keys(null, 10).items()).hasSize(2);
+      }
     }
+    assertThatThrownBy(() -> byWallet.atLeast(0).keys(null, 10))
+        .hasMessageContaining("leasehold migrate player --to 1");
   }
 
   @Test
@@ -269,9 +273,11 @@ class DeclaredVersionsTest {
     fresh.put("ada", new Second.Hero(low, Map.of(low, 1L), List.of(new Second.Sword(2)), 3, 0.5));
 
     Map.of(
-            "HIGH in $.rank", new Second.Hero(Second.Rank.HIGH, Map.of(), List.of(), 0, 0),
-            "HIGH in $.wins", new Second.Hero(low, Map.of(Second.Rank.HIGH, 1L), List.of(), 0, 0),
-            "Bow in $.items[]", new Second.Hero(low, Map.of(), List.of(new Second.Bow(1)), 0, 0),
+            "\"HIGH\" in $.rank", new Second.Hero(Second.Rank.HIGH, Map.of(), List.of(), 0, 0),
+            "\"HIGH\" in $.wins",
+                new Second.Hero(low, Map.of(Second.Rank.HIGH, 1L), List.of(), 0, 0),
+            "\"range\":1} in $.items[]",
+                new Second.Hero(low, Map.of(), List.of(new Second.Bow(1)), 0, 0),
             "<Sword>.edge",
                 new Second.Hero(low, Map.of(), List.of(new Second.Sword(1L << 40)), 0, 0),
             "$.xp", new Second.Hero(low, Map.of(), List.of(), 1L << 40, 0),
@@ -336,12 +342,10 @@ class DeclaredVersionsTest {
   record RichSeated(Row<WithGems> row) {}
 
   @Test
-  void knownIssueOneThatIsLeftInAPartWhichIsNotComparedIsStoredAsTheEarlierVersion() {
+  void soIsOneThatIsLeftInsideAnArray() {
     RichSeated rich = new RichSeated(new Row<>(new WithGems("Ada", 1, 7)));
-
-    Table<?> old = putAsVersion1(Seated.class, RichSeated.class, rich);
-
-    assertThatThrownBy(() -> old.get("ada")).hasMessageContaining("has no place");
+    assertThatThrownBy(() -> putAsVersion1(Seated.class, RichSeated.class, rich))
+        .hasMessageContaining("$.row[0].gems");
   }
 
   private <V> Table<?> putAsVersion1(Class<?> first, Class<V> next, V value) {
@@ -575,7 +579,7 @@ class DeclaredVersionsTest {
   }
 
   @Test
-  void knownIssueAMemberThatWasCutOffCanStoreTheOldVersionWhichAnotherRunConverts() {
+  void aMemberThatWasCutOffRecordsThatItMayHaveStoredTheOldVersion() throws Exception {
     Codec<String> full =
         Codecs.versioned(
             Codecs.string(),
@@ -585,24 +589,44 @@ class DeclaredVersionsTest {
                 Codecs.string(),
                 text -> text + "0",
                 text -> text.substring(0, text.length() - 1)));
+    Codec<String> dropped = Codecs.versioned(Codecs.string(), 1);
     Leasehold member = member();
     Table<String> old = member.table("cents", Codecs.string());
     old.put("ada", "1");
     member().table("cents", full);
     try (Fault unused = cluster.cutOff(member)) {
       cluster.migrate("cents", 1);
+      member().table("cents", dropped);
     }
-    Table<String> later = member().table("cents", Codecs.versioned(Codecs.string(), 1));
-
-    assertThatCode(() -> old.put("bo", "2"))
-        .as("This is now refused, so take it off the known issues")
-        .doesNotThrowAnyException();
-
-    assertThatThrownBy(() -> later.get("bo")).hasMessageContainingAll("cents/bo", "migrate");
-    assertThatThrownBy(() -> later.put("bo", "0")).hasMessageContaining("dropped the migration");
+    awaitVersion0In("cents");
+    assertThatThrownBy(() -> old.put("bo", "2")).hasMessageContaining("--to 0");
+    assertThat(member.isLive()).isFalse();
+    assertThatThrownBy(() -> member().table("cents", dropped))
+        .hasMessageContaining("dropped the migration");
     member.close();
     cluster.migrate("cents", 1);
-    assertThat(later.get("bo")).isEqualTo("20");
+    assertThat(member().table("cents", dropped).get("ada")).isEqualTo("10");
+  }
+
+  private void awaitVersion0In(String table) throws InterruptedException {
+    Table<byte[]> entries = member().table(SchemaEntry.TABLE, Codecs.raw());
+    while (SchemaEntry.of(entries.get(table)).versions().oldest() != 0) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void soDoesOneThatHasBothVersionsAndGoesOn() throws Exception {
+    storeWithOldBuild();
+    Leasehold member = member();
+    Table<Player> players = member.table("player", NEW);
+    member().table("player", NEW);
+    try (Fault unused = cluster.cutOff(member)) {
+      cluster.migrate("player", 1);
+    }
+    awaitVersion0In("player");
+    players.put("ada", ADA.plus(0, 1));
+    assertThat(member.isLive()).isTrue();
   }
 
   /** Its function down leaves the wallet. */
@@ -924,6 +948,10 @@ class DeclaredVersionsTest {
       Thread.sleep(20);
     }
     assertThatThrownBy(() -> old.put("bo", new Old("Bo", 1))).hasMessageContaining("--to 0");
+    while (member.isLive()) {
+      Thread.sleep(20);
+    }
+    assertThat(member.problems()).anyMatch(problem -> problem.contains("the table 'player'"));
     assertThat(players.get("ada")).isEqualTo(ADA);
   }
 
@@ -934,6 +962,71 @@ class DeclaredVersionsTest {
     } catch (CodecException refused) {
       return true;
     }
+  }
+
+  record OldFamous(String name, long gold, long fame) {}
+
+  @Test
+  void aFieldThatWasRolledBackStopsAMigrationOnlyIfItIsSet() {
+    storeWithOldBuild();
+    try (Leasehold canary = member()) {
+      Table<OldFamous> players = canary.table("player", Codecs.json(OldFamous.class));
+      players.put("ada", new OldFamous("Ada", 100, 0));
+      players.put("bo", new OldFamous("Bo", 1, 7));
+    }
+    Migration addsFame = Migration.json(1, player -> {}, player -> player.remove("fame"));
+    try (Leasehold fresh = member()) {
+      var players = fresh.table("player", Codecs.versioned(Codecs.json(OldFamous.class), addsFame));
+      assertThat(players.get("ada").gold).isEqualTo(100);
+    }
+    Table<Player> players = member().table("player", NEW);
+    assertThat(players.get("ada")).isEqualTo(ADA);
+    assertThatThrownBy(() -> players.get("bo")).hasMessageContaining("fame");
+    raw.delete("bo");
+    cluster.migrate("player", 1);
+    assertThat(stored()).doesNotContain("fame");
+  }
+
+  @Test
+  void aTimerThatIsSetBeforeAnyMigrationIsRunByTheOldBuild() {
+    storeWithOldBuild();
+    try (Leasehold fresh = member(deliver(NEW))) {
+      announce(fresh.table("player", NEW), NEW, "bo", ADA);
+    }
+    Leasehold old = member(deliver(OLD));
+    Table<Old> players = old.table("player", OLD);
+    cluster.advanceToNextTimer();
+    assertThat(players.get("bo")).isEqualTo(new Old("Ada", 100));
+    List<Old> news = new ArrayList<>();
+    old.events(new Topic<>("news", OLD)).forEach(event -> news.add(event.value()));
+    assertThat(news).containsExactly(new Old("Ada", 100));
+  }
+
+  @Test
+  void aTableThatACanaryBeginsIsSharedWithTheOldBuildUntilItsSiblingIsMigrated() {
+    storeWithOldBuild();
+    try (Leasehold canary = member()) {
+      canary.table("season-2", NEW).put("ada", ADA);
+      canary.table("player", NEW);
+      canary.table("season-3", NEW).put("ada", ADA);
+    }
+    try (Leasehold old = member()) {
+      assertThat(old.table("season-2", OLD).get("ada").gold).isEqualTo(100);
+      assertThat(old.table("season-3", OLD).get("ada").gold).isEqualTo(100);
+    }
+    member().table("player", NEW);
+    cluster.migrate("player", 1);
+    member().table("season-4", NEW).put("ada", ADA.plus(0, 1));
+  }
+
+  @Test
+  void aNewClusterNeedsNoMigration() {
+    Leasehold first = member(deliver(NEW));
+    first.table("desk", Codecs.int64()).put("a", 1L);
+    emit(member(), NEW, ADA.plus(0, 1));
+    announce(first.table("player", NEW), NEW, "ada", ADA.plus(0, 1));
+    first.table("player", NEW).put("ada", ADA.plus(0, 1));
+    assertThat(stored()).contains("wallet");
   }
 
   @Test

@@ -76,7 +76,7 @@ class MigrationManualTest {
       cluster.migrate("player", 1);
       assertThat(raw.get("ada"))
           .asString()
-          .isEqualTo("{\"@leasehold.v\":1,\"name\":\"Ada\",\"wallet\":{\"gems\":0,\"gold\":102}}");
+          .isEqualTo("{\"@leasehold.v\":1,\"name\":\"Ada\",\"wallet\":{\"gold\":102,\"gems\":0}}");
       assertThatThrownBy(() -> first.create(Shop.class, "Shop", cluster.member()))
           .hasMessageContaining("leasehold migrate player --to 0");
 

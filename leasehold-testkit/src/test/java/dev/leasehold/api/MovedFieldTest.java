@@ -9,14 +9,18 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Migration;
 import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -317,6 +321,144 @@ class MovedFieldTest {
             .hasMessageContainingAll("would be lost", "Codecs.versioned");
       }
     }
+  }
+
+  @Retired("gold")
+  static class ThirdWithFactory extends WithWallet {
+    public String name;
+
+    @JsonCreator
+    static ThirdWithFactory of(@JsonProperty("gold") long gold) {
+      ThirdWithFactory player = new ThirdWithFactory();
+      player.setWallet(new Wallet(gold));
+      return player;
+    }
+  }
+
+  @Test
+  void norWhatAFactoryHasMoved() {
+    for (String json : STORED) {
+      assertThat(decode(ThirdWithFactory.class, json).getWallet().gold()).as(json).isEqualTo(100);
+    }
+  }
+
+  @Retired("gold")
+  static class ThirdThatNeedsGold extends WithWallet {
+    public String name;
+
+    @JsonCreator
+    ThirdThatNeedsGold(@JsonProperty("gold") Long gold) {
+      wallet = new Wallet(gold);
+    }
+  }
+
+  @Test
+  void aMoveThatCannotBeRehearsedFailsTheRead() {
+    assertThatThrownBy(() -> decode(ThirdThatNeedsGold.class, STORED.get(1)))
+        .hasMessageContainingAll("wallet", "would be lost");
+  }
+
+  private static final ThreadLocal<Long> HANDED_ON = ThreadLocal.withInitial(() -> 0L);
+
+  @Retired("gold")
+  static class HandingBag {
+    public int slots;
+
+    @JsonSetter("gold")
+    void handOn(long gold) {
+      HANDED_ON.set(gold);
+    }
+  }
+
+  static class Receiver extends WithWallet {
+    private HandingBag bag = new HandingBag();
+
+    public HandingBag getBag() {
+      return bag;
+    }
+
+    public void setBag(HandingBag bag) {
+      this.bag = bag;
+      wallet = new Wallet(wallet.gold() + HANDED_ON.get());
+      HANDED_ON.remove();
+    }
+  }
+
+  @Test
+  void goldThatIsHandedOnThroughAStaticFieldIsKept() {
+    requireKept(Receiver.class, IN_BAG, 100);
+  }
+
+  @Retired("gold")
+  static class CachingBag {
+    public long coins;
+    transient int[] cache = {1, 2, 3};
+
+    @JsonSetter("gold")
+    void move(long gold) {
+      coins = gold;
+    }
+  }
+
+  static class Bystander {
+    public final CachingBag bag;
+    public int level;
+
+    @JsonCreator
+    Bystander(@JsonProperty("bag") CachingBag bag) {
+      this.bag = bag;
+    }
+  }
+
+  @Test
+  void aHolderThatMovesNothingReadsAnInnerObjectWithACache() {
+    Bystander read = decode(Bystander.class, "{'bag':{'gold':100},'level':3}");
+    assertThat(List.of(read.bag.coins, (long) read.level)).containsExactly(100L, 3L);
+  }
+
+  @Retired("gold")
+  static class Fourth extends WithWallet {
+    public String name;
+  }
+
+  @Test
+  void aBuildWithoutTheSetterIsRefusedUntilNoValueNeedsIt() {
+    store(STORED.get(0));
+    Table<Third> moving = cluster.member().table("player", Codecs.json(Third.class));
+    assertThatThrownBy(() -> cluster.member().table("player", Codecs.json(Fourth.class)))
+        .hasMessageContainingAll("$.gold", "'ada'", "every value has been written");
+    moving.update("ada", ada -> ada);
+    Table<Fourth> players = cluster.member().table("player", Codecs.json(Fourth.class));
+    assertThat(players.get("ada").getWallet().gold()).isEqualTo(100);
+
+    store(STORED.get(0));
+    assertThatThrownBy(() -> players.get("ada")).hasMessageContaining("an earlier build moves");
+    assertThatThrownBy(() -> players.update("ada", ada -> ada)).hasMessageContaining("gold");
+    assertThat(moving.get("ada").getWallet().gold()).isEqualTo(100);
+  }
+
+  @Test
+  void norDoesAMigrationDropWhatIsStillBeingMoved() {
+    store(STORED.get(0));
+    cluster.member().table("player", Codecs.json(Third.class));
+    Migration idle = Migration.json(1, json -> {}, json -> {});
+    Table<Fourth> players =
+        cluster.member().table("player", Codecs.versioned(Codecs.json(Fourth.class), idle));
+    assertThatThrownBy(() -> players.get("ada")).hasMessageContaining("an earlier build moves");
+  }
+
+  @Test
+  void norDoesItPassOverThat() {
+    Migration toCents =
+        Migration.json(
+            1, json -> scale(json, gold -> gold * 100), json -> scale(json, gold -> gold / 100));
+    Codec<Third> codec = Codecs.versioned(Codecs.json(Third.class), toCents);
+    byte[] unmoved = STORED.get(1).replace('\'', '"').getBytes(UTF_8);
+    assertThatThrownBy(() -> codec.decode(unmoved)).hasMessageContainingAll("gold", "former name");
+  }
+
+  private static void scale(ObjectNode player, LongUnaryOperator by) {
+    player.withObject("/wallet").put("gold", by.applyAsLong(player.at("/wallet/gold").asLong()));
   }
 
   private static <V> V decode(Class<V> type, String json) {

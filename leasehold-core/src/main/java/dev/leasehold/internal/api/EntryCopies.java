@@ -81,7 +81,7 @@ public final class EntryCopies {
    * No line or retirement ever leaves an entry. So one with all of another's lines is a later one
    * if it has more lines, changes of version or retirements.
    */
-  private static boolean isLater(byte[] copy, byte[] entry) {
+  static boolean isLater(byte[] copy, byte[] entry) {
     try {
       SchemaEntry copied = SchemaEntry.of(copy);
       SchemaEntry present = SchemaEntry.of(entry);

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -44,6 +45,11 @@ abstract class EntryWatch implements Watcher {
   /** Whether the copies have been asked for a later entry, and have not given one. */
   private volatile boolean knowsNoLater;
 
+  /** The version that was written at the last read, and the lease that this member held then. */
+  private int writtenVersion;
+
+  private @Nullable Lease lease;
+
   EntryWatch(Gate gate, Subject subject, CompletableFuture<Optional<String>> verdict) {
     this.gate = gate;
     this.subject = subject;
@@ -75,6 +81,26 @@ abstract class EntryWatch implements Watcher {
   final void stop() {
     gate.watches.entries.remove(this);
     tellEngine();
+  }
+
+  /** Ends the use of a subject that has admitted this build, and was switched in its absence. */
+  final void lose(CodecException reason) {
+    MissedSwitch.lose(gate, subject, reason);
+  }
+
+  /** A migration has waited for this member only if it has had one lease since its last read. */
+  private void noteSwitch(int written) {
+    Context context = gate.entrance.router().context;
+    Lease now = context.joined() ? context.incarnation().lease() : null;
+    Lease held = now != null && now.leftNanos(gate.clock) > 0 ? now : null;
+    if (verdict.isDone()
+        && !isRefused()
+        && written != writtenVersion
+        && (held == null || !held.equals(lease))) {
+      MissedSwitch.record(gate, subject, writtenVersion);
+    }
+    writtenVersion = written;
+    lease = held;
   }
 
   private boolean isRefused() {
@@ -138,8 +164,12 @@ abstract class EntryWatch implements Watcher {
 
   private void learn(byte @Nullable [] stored) {
     seeking = false;
+    if (stored == null && subject.kind() == Subject.Kind.TABLE) {
+      gate.entrance.keys().schemas.versions.noteBegun(subject);
+    }
     try {
       SchemaEntry entry = SchemaEntry.of(stored);
+      noteSwitch(entry.versions().written());
       learnt(entry);
       if (!isRefused() && !writing) {
         join(entry, stored);

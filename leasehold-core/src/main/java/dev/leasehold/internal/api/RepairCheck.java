@@ -16,6 +16,7 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.internal.version.VersionUse;
 import java.util.HashMap;
 import java.util.List;
@@ -168,8 +169,10 @@ public final class RepairCheck {
     if (table.equals(SchemaEntry.TABLE)) {
       ValueCheck.requireNoOtherEntry(bytes, present.bare().bytes());
     }
+    // Only builds without versions hold fields, and they read only version 0.
     List<String> paths =
         now.entry.rollout().held().stream()
+            .filter(path -> VersionMark.versionOfAny(bytes) == 0)
             .filter(path -> HeldFields.sets(now.entry, path, present, value))
             .toList();
     for (String path : paths) {

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.Leasehold;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.Page;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Topic;
@@ -20,11 +22,13 @@ import dev.leasehold.internal.peer.TrialMessage;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Intent;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.TimerBody;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.OpenVersions;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Versions;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Timer;
 import dev.leasehold.store.TimerQuery;
@@ -32,9 +36,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -52,15 +60,45 @@ public final class ToolAccess implements ClusterAccess {
   private final Gate gate;
   private final OwnedKeys owned;
 
+  private final BooleanSupplier hasLease;
+
+  /** The member's count of lost and granted leases at the last {@link #confirm}. */
+  private volatile long confirmedAt = -1;
+
+  /** One that rewrites nothing. */
   ToolAccess(List<Gate> gates) {
+    this(gates, () -> false);
+  }
+
+  private ToolAccess(List<Gate> gates, BooleanSupplier hasLease) {
     this.gates = gates;
+    this.hasLease = hasLease;
     gate = gates.get(0);
     owned = gate.entrance.keys();
   }
 
   /** Takes members that open no table with a codec of their own. */
   public static ToolAccess of(List<Leasehold> members) {
-    return new ToolAccess(members.stream().map(member -> ((Client) member).gate).toList());
+    return new ToolAccess(
+        members.stream().map(member -> ((Client) member).gate).toList(), members.get(0)::isReady);
+  }
+
+  @Override
+  public Versions confirm(Subject subject, int version) {
+    return Patience.with(
+        () -> {
+          long changes = open().leaseChanges();
+          if (!hasLease.getAsBoolean()) {
+            throw new NotAppliedException("This command has no lease");
+          }
+          Versions versions = SchemaEntry.of(storedEntry(subject.entry())).versions();
+          confirmedAt = versions.written() == version ? changes : -1;
+          return versions;
+        });
+  }
+
+  private boolean mayRewrite() {
+    return hasLease.getAsBoolean() && open().leaseChanges() == confirmedAt;
   }
 
   @Override
@@ -76,19 +114,66 @@ public final class ToolAccess implements ClusterAccess {
 
   @Override
   public List<Subject> versionedPayloads() {
-    List<Subject> all = new ArrayList<>();
+    return storedEntries().keySet().stream()
+        .flatMap(name -> Subject.ofPayloadsEntry(name).stream())
+        .toList();
+  }
+
+  /** Returns the entries of all subjects that can be read, by their names. */
+  Map<String, SchemaEntry> entries() {
+    Map<String, SchemaEntry> all = new TreeMap<>();
+    storedEntries()
+        .forEach(
+            (name, stored) -> {
+              try {
+                all.put(name, SchemaEntry.of(stored));
+              } catch (CodecException unreadable) {
+                all.put(name, SchemaEntry.NONE);
+              }
+            });
+    return all;
+  }
+
+  private Map<String, byte[]> storedEntries() {
+    Map<String, byte[]> all = new TreeMap<>();
     readValues(
         SchemaEntry.TABLE,
         page -> {
-          page.forEach(entry -> Subject.ofPayloadsEntry(entry.name()).ifPresent(all::add));
+          page.stream()
+              .filter(
+                  entry ->
+                      !TableNames.isReserved(entry.name())
+                          || Subject.ofPayloadsEntry(entry.name()).isPresent())
+              .forEach(entry -> all.put(entry.name(), entry.bytes()));
           return true;
         });
     return all;
   }
 
+  /** Whether anything of a subject is stored. */
+  boolean holdsAny(Subject subject) {
+    AtomicBoolean found = new AtomicBoolean();
+    try {
+      read(
+          subject,
+          page -> {
+            found.set(!page.isEmpty());
+            return page.isEmpty();
+          });
+    } catch (UnsupportedOperationException keepsNoTimersOrFeeds) {
+      return false;
+    }
+    return found.get();
+  }
+
   @Override
-  public Versions versionsOf(Subject subject) {
-    return SchemaEntry.of(Patience.with(() -> storedEntry(subject.entry()))).versions();
+  public boolean isCurrent() {
+    return owned.clusterLevel.has(Level.V0_13);
+  }
+
+  @Override
+  public SchemaEntry entryOf(Subject subject) {
+    return SchemaEntry.of(Patience.with(() -> storedEntry(subject.entry())));
   }
 
   /** A lost entry is put back only when a member opens its table. */
@@ -173,7 +258,7 @@ public final class ToolAccess implements ClusterAccess {
             Codecs.none(),
             Codecs.none(),
             (cell, none) -> {
-              if (!Arrays.equals(cell.get(), before)) {
+              if (!mayRewrite() || !Arrays.equals(cell.get(), before)) {
                 throw new RefusedException("The value has changed");
               }
               cell.set(after);
@@ -234,6 +319,9 @@ public final class ToolAccess implements ClusterAccess {
    * pass finds out what a failure has meant.
    */
   private CompletableFuture<Boolean> replace(Timer timer, TimerBody body, byte[] argument) {
+    if (!mayRewrite()) {
+      return CompletableFuture.completedFuture(false);
+    }
     TimerBody converted =
         new TimerBody(
             body.version(), body.setForMillis(), Value.of(argument), body.sender(), body.problem());

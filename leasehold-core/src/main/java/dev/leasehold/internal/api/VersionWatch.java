@@ -1,23 +1,25 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.migrate.Users;
 import dev.leasehold.internal.schema.CodecKinds;
+import dev.leasehold.internal.schema.LingeringFields;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.StoredFields;
 import dev.leasehold.internal.schema.ValueCheck;
+import dev.leasehold.internal.schema.VersionEntries;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.version.Versions;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
  * Holds a versioned codec to its subject's entry, and follows the switches. A subject of which
- * nothing is stored begins at the build's newest version, as in a new cluster.
+ * nothing is stored begins at its {@link FirstVersion}.
  */
 final class VersionWatch extends EntryWatch {
   private static final Logger LOG = Logs.of(VersionWatch.class);
@@ -32,17 +34,31 @@ final class VersionWatch extends EntryWatch {
 
   private final VersionUse use;
   private final boolean isTable;
+  private final VersionEntries build;
   private volatile Survey survey = Survey.DUE;
+
+  /** What the last survey has chosen, if it has found the subject unused. */
+  private volatile int firstVersion;
 
   VersionWatch(Gate gate, VersionUse use) {
     super(gate, use.subject, use.verdict);
     this.use = use;
+    build = new VersionEntries(use.subject, use.codec);
     isTable = use.subject.kind() == Subject.Kind.TABLE;
     var unused = verdict.thenAccept(refusal -> refusal.ifPresent(reason -> stop()));
   }
 
   @Override
   void learnt(SchemaEntry entry) {
+    if (verdict.isDone() && !stillFits(entry)) {
+      return;
+    } else if (build.isMissingIn(entry.versions())) {
+      use.forget();
+      return;
+    }
+    if (isTable) {
+      use.codec.learn(new LingeringFields(entry), build.keepDefaults(entry));
+    }
     ValueCheck check = new ValueCheck(CodecKinds.admitting(entry, List.of(use.codec.kind())));
     use.learn(
         entry.versions(),
@@ -50,10 +66,24 @@ final class VersionWatch extends EntryWatch {
         bytes -> new StoredFields(entry, bytes).withoutRetired());
   }
 
+  /** A switch passes over a member that has no lease at the time. */
+  private boolean stillFits(SchemaEntry entry) {
+    try {
+      if (!use.codec.range.reads(entry.versions().written())) {
+        entry.versions().require(use.subject, use.codec.range);
+      }
+      var unused = build.joined(entry);
+    } catch (CodecException e) {
+      use.lose(OpenTables.refusal(use.subject, e));
+      lose(e);
+    }
+    return use.refusal() == null;
+  }
+
   @Override
   @Nullable SchemaEntry grown(SchemaEntry entry) {
     if (verdict.isDone()) {
-      return entry;
+      return use.refusal() == null ? build.joined(entry) : entry;
     }
     String kind = use.codec.kind();
     boolean hasKind = !CodecKinds.of(entry).isEmpty();
@@ -70,13 +100,13 @@ final class VersionWatch extends EntryWatch {
     if (mayBegin && survey != Survey.IN_USE) {
       return begun(known);
     }
-    versions.require(use.subject, use.codec);
+    versions.require(use.subject, use.codec.range);
     if (!isTable && versions.written() == 0 && survey == Survey.DUE) {
       // Builds without versions may have come or changed since the entry began.
       survey = Survey.IN_USE;
       Daemons.of("leasehold-versions", this::resurvey).start();
     }
-    return known;
+    return build.joined(known);
   }
 
   private void resurvey() {
@@ -99,7 +129,11 @@ final class VersionWatch extends EntryWatch {
   private @Nullable SchemaEntry begun(SchemaEntry entry) {
     if (survey == Survey.UNUSED) {
       survey = Survey.DUE;
-      return entry.with(entry.versions().begunBy(use.codec));
+      if (firstVersion == 0) {
+        return entry;
+      }
+      SchemaEntry listed = firstVersion == use.codec.range.newest() ? build.offered(entry) : entry;
+      return listed.with(listed.versions().switchedTo(firstVersion).sweptClean());
     } else if (survey == Survey.DUE) {
       survey = Survey.UNDER_WAY;
       Daemons.of("leasehold-versions", this::survey).start();
@@ -112,9 +146,12 @@ final class VersionWatch extends EntryWatch {
     try {
       ToolAccess cluster = new ToolAccess(List.of(gate));
       Users users = askUsers(cluster);
-      if (!users.haveSilent()) {
-        boolean isLacked = users.obstacleTo(use.codec.range.newest(), use.codec.kind()).isPresent();
-        found = isLacked || isStored(cluster) ? Survey.IN_USE : Survey.UNUSED;
+      if (!users.haveSilent() && cluster.holdsAny(use.subject)) {
+        found = Survey.IN_USE;
+      } else if (!users.haveSilent()) {
+        firstVersion = FirstVersion.of(use, cluster);
+        boolean isLacked = users.obstacleTo(firstVersion, use.codec.kind()).isPresent();
+        found = isLacked ? Survey.IN_USE : Survey.UNUSED;
       }
     } catch (RuntimeException e) {
       if (gate.isOpen()) {
@@ -125,16 +162,6 @@ final class VersionWatch extends EntryWatch {
       boolean isKnown = found != Survey.DUE;
       gate.env.execute(isKnown ? this::reread : () -> afterPause(this::reread));
     }
-  }
-
-  private boolean isStored(ToolAccess cluster) {
-    AtomicBoolean found = new AtomicBoolean();
-    try {
-      cluster.read(use.subject, page -> page.isEmpty() || found.getAndSet(true));
-    } catch (UnsupportedOperationException keepsNoTimersOrFeeds) {
-      return false;
-    }
-    return found.get();
   }
 
   /** The next read shows it. Until then this member would not know which version to write. */

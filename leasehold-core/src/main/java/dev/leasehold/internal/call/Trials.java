@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.PlainCodecs;
@@ -14,11 +15,14 @@ import dev.leasehold.internal.peer.TrialMessage.AskUsage;
 import dev.leasehold.internal.peer.TrialMessage.Convert;
 import dev.leasehold.internal.peer.TrialMessage.Converted;
 import dev.leasehold.internal.peer.TrialMessage.IndexIs;
+import dev.leasehold.internal.peer.TrialMessage.OfferFields;
 import dev.leasehold.internal.peer.TrialMessage.Rewritten;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.peer.TrialMessage.UsageIs;
 import dev.leasehold.internal.schema.PayloadType;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.VersionEntries;
 import dev.leasehold.internal.value.OutsideValues;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Conversion;
@@ -59,6 +63,8 @@ public final class Trials {
       answer(from, question);
     } else if (message instanceof Convert question) {
       answerAside(from, () -> new Converted(question.number(), conversionsFor(question)));
+    } else if (message instanceof OfferFields question) {
+      answerAside(from, () -> new Converted(question.number(), offersFor(question)));
     } else if (open.containsKey(message.number())) {
       open.get(message.number()).heard(from, message);
     }
@@ -99,6 +105,22 @@ public final class Trials {
         .limit(1)
         .flatMap(use -> question.values().stream().map(each -> converted(use, each, version)))
         .toList();
+  }
+
+  private List<Conversion> offersFor(OfferFields question) {
+    return router.host.keys.schemas.versions.usesOf(question.subject()).stream()
+        .filter(use -> use.codec.range.newest() == question.version())
+        .map(use -> offer(use, question.entry()))
+        .toList();
+  }
+
+  private static Conversion offer(VersionUse use, byte[] entry) {
+    try {
+      VersionEntries build = new VersionEntries(use.subject, use.codec);
+      return new Conversion(build.offered(SchemaEntry.of(entry)).toBytes(), "");
+    } catch (CodecException misfit) {
+      return new Conversion(null, String.valueOf(misfit.getMessage()));
+    }
   }
 
   /** A timer's legend tells the old build that a function down has made its argument. */

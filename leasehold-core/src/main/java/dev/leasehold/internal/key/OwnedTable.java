@@ -9,6 +9,7 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.schema.VersionEntries;
 import dev.leasehold.internal.value.HeapGauge;
 import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
@@ -146,7 +147,19 @@ public final class OwnedTable {
       return false;
     }
     TableSchema known = schema;
-    return known == null || known.isAdmitted();
+    VersionUse use = versions;
+    return known != null ? known.isAdmitted() : use == null || use.verdict.isDone();
+  }
+
+  /** Whether a value can be shown although the entry may not have admitted this build yet. */
+  public boolean mayShow(Value value) {
+    byte[] bytes = isUsable() ? null : value.bare().bytes();
+    TableSchema fields = schema;
+    VersionUse use = versions;
+    if (bytes != null && fields != null) {
+      return fields.readsWithoutEntry(bytes);
+    }
+    return bytes == null || use == null || VersionEntries.readsWithoutEntry(use.codec, bytes);
   }
 
   /** Returns null if this process has not opened the table. */

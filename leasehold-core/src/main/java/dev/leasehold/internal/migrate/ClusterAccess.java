@@ -3,6 +3,7 @@ package dev.leasehold.internal.migrate;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.TrialCall;
 import dev.leasehold.internal.peer.TrialMessage;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.version.OpenVersions;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Versions;
@@ -22,8 +23,8 @@ public interface ClusterAccess {
    *
    * @param name a value's key, or what names the timer or the event
    * @param bytes without a time to live
-   * @param rewrite replaces the bytes unless they have changed, and gives whether it did. Null for
-   *     an event
+   * @param rewrite replaces the bytes unless they have changed or the last {@link #confirm} has
+   *     lapsed, and gives whether it did. Null for an event
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Item(
@@ -42,7 +43,20 @@ public interface ClusterAccess {
   /** Returns the topics and timers that a build with versions has ever used. */
   List<Subject> versionedPayloads();
 
-  Versions versionsOf(Subject subject);
+  /** Whether no process of release 0.12.0 runs. */
+  boolean isCurrent();
+
+  SchemaEntry entryOf(Subject subject);
+
+  default Versions versionsOf(Subject subject) {
+    return entryOf(subject).versions();
+  }
+
+  /**
+   * Returns a subject's versions. If that version is written, items can be rewritten for as long as
+   * this member keeps its present lease. Until then any other migration waits for it.
+   */
+  Versions confirm(Subject subject, int version);
 
   /** Changes a subject's versions in one step, and returns them. The function may run again. */
   Versions change(Subject subject, UnaryOperator<Versions> change);

@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * and from which the same order goes on.
  *
  * <ol>
- *   <li>It waits until no member lacks the version.
+ *   <li>It waits until some member has the version, none lacks it, and all agree on its fields.
  *   <li>It names the version as the entry's target, so that no build which lacks it starts, and
  *       asks again. A member says what it uses before it reads the entry, so none slips between.
- *   <li>It makes the target the written version, and waits until every member says that it is.
+ *   <li>It makes the target the written version, records its fields in the same step, and waits
+ *       until every member says that it is.
  *   <li>It sweeps until a pass finds nothing. That pass must begin after the writes that were under
  *       way at the switch have ended.
  *   <li>It records that no other version is stored, which admits builds that have dropped one.
@@ -77,6 +78,9 @@ public final class Migrator {
 
   /** From when on no write of another version is under way. */
   private long settledNanos;
+
+  /** The entry's count of changes when that wait began. */
+  private long settledChanges;
 
   private Migrator(ClusterAccess cluster, Subject subject, Order order) {
     this.cluster = cluster;
@@ -131,7 +135,12 @@ public final class Migrator {
   private void requireSoundOrder() {
     if (users.converters(version).isEmpty() && (before.written() != version || hasOtherVersion())) {
       throw noMemberHas(subject, version);
-    } else if (isOneWay() && !order.isOneWay && !order.isDryRun) {
+    }
+    requireWayBack(users);
+  }
+
+  private void requireWayBack(Users asked) {
+    if (isOneWay(asked) && !order.isOneWay && !order.isDryRun) {
       throw new IllegalArgumentException(
           "Nothing was changed. A migration has no function down, so nothing checks that its"
               + " function up keeps all that a value holds, and there is no rollback. Add one. Or"
@@ -139,8 +148,8 @@ public final class Migrator {
     }
   }
 
-  private boolean isOneWay() {
-    return version > before.oldest() && users.lackWayBack(version, before.oldest());
+  private boolean isOneWay(Users asked) {
+    return version > before.oldest() && asked.lackWayBack(version, before.oldest());
   }
 
   private boolean hasOtherVersion() {
@@ -167,11 +176,11 @@ public final class Migrator {
       obstacleIn(users)
           .ifPresent(why -> order.progress.accept("It would wait, since " + why + "."));
     }
-    if (isOneWay()) {
+    if (isOneWay(users)) {
       order.progress.accept("A migration has no function down, so a loss would go unnoticed.");
     }
     Converters back =
-        version > before.written() && !isOneWay()
+        version > before.written() && !isOneWay(users)
             ? new Converters(cluster, subject, before.written())
             : null;
     return new Outcome(subject, 0, new Sweep(cluster, subject, order, back).pass(), false);
@@ -181,6 +190,7 @@ public final class Migrator {
     while (cluster.versionsOf(subject).written() != version) {
       awaitNo(
           asked -> {
+            requireWayBack(asked);
             Optional<String> obstacle = obstacleIn(asked);
             if (obstacle.isPresent() && !order.waits && !asked.haveSilent()) {
               throw new IllegalStateException(
@@ -190,7 +200,8 @@ public final class Migrator {
           });
       long aimed = cluster.change(subject, now -> now.aimingAt(version)).changes();
       Users asked = new Users(cluster, subject);
-      boolean mayGo = obstacleIn(asked).isEmpty();
+      Agreement agreed = Agreement.among(asked, cluster, subject, version);
+      boolean mayGo = agreed.obstacle().isEmpty() && (order.isOneWay || !isOneWay(asked));
       cluster.change(
           subject,
           now -> {
@@ -198,7 +209,7 @@ public final class Migrator {
               return now;
             }
             return mayGo
-                ? now.switchedTo(version, asked.layoutOf(version))
+                ? now.withFieldsOf(version, agreed.fields()).switchedTo(version)
                 : now.aimingAt(now.written());
           });
     }
@@ -209,7 +220,7 @@ public final class Migrator {
   }
 
   private Optional<String> obstacleIn(Users asked) {
-    return asked.obstacleTo(version, asked.kind().orElse(""));
+    return Agreement.among(asked, cluster, subject, version).obstacle();
   }
 
   private void awaitNo(Function<Users, Optional<String>> obstacle) {
@@ -232,12 +243,30 @@ public final class Migrator {
           return asked.stillWritingOtherThan(version);
         });
     order.progress.accept("Every member writes version %d for %s.".formatted(version, subject));
-    boolean wasClean = before.oldest() == version && before.newest() == version;
+    Versions now = cluster.versionsOf(subject);
+    boolean wasClean = now.oldest() == version && now.newest() == version;
+    settledChanges = now.changes();
     settledNanos = Clock.SYSTEM.nanos() + (wasClean ? 0 : order.settling.toNanos());
   }
 
   private Outcome sweep() {
     Sweep sweep = new Sweep(cluster, subject, order, null);
+    try {
+      Outcome outcome = null;
+      while (outcome == null) {
+        outcome = sweepAndRecord(sweep);
+      }
+      return outcome;
+    } finally {
+      // A run that has overtaken this one during a pause has not waited for its writes.
+      if (sweep.mayHaveWritten()) {
+        cluster.change(subject, now -> now.written() == version ? now : now.alsoStoring(version));
+      }
+    }
+  }
+
+  /** Returns null if the entry has changed meanwhile, as when it has been told of late writes. */
+  private @Nullable Outcome sweepAndRecord(Sweep sweep) {
     Tally pass;
     int idlePasses = 0;
     boolean isLast;
@@ -255,10 +284,18 @@ public final class Migrator {
     boolean isComplete =
         pass.failing() == 0 && pass.byVersion().keySet().stream().allMatch(each -> each == version);
     if (isComplete) {
-      requireWritten(
-          cluster.change(subject, now -> now.isDirtyAt(version) ? now.sweptClean() : now),
-          subject,
-          version);
+      Versions after =
+          cluster.change(
+              subject,
+              now ->
+                  now.isDirtyAt(version) && now.changes() == settledChanges
+                      ? now.sweptClean()
+                      : now);
+      requireWritten(after, subject, version);
+      if (after.isDirtyAt(version)) {
+        awaitWriters();
+        return null;
+      }
     }
     return new Outcome(subject, sweep.converted(), pass, isComplete);
   }

@@ -49,6 +49,11 @@ final class Sweep {
     converters = new Converters(cluster, subject, order.version());
   }
 
+  /** Whether any of its writes may have been applied. */
+  boolean mayHaveWritten() {
+    return writes.mayHaveChanged();
+  }
+
   /** Returns how many items all passes have replaced. */
   long converted() {
     return writes.changed();
@@ -59,6 +64,7 @@ final class Sweep {
    * unless it is to try their functions.
    */
   Tally pass() {
+    confirm();
     Tally tally = new Tally();
     Queue<CompletableFuture<Void>> batches = new ArrayDeque<>();
     ExecutorService threads =
@@ -83,6 +89,7 @@ final class Sweep {
       return tally;
     } finally {
       threads.shutdownNow();
+      writes.abandon();
     }
   }
 
@@ -96,14 +103,18 @@ final class Sweep {
     }
   }
 
+  private void confirm() {
+    if (!order.isDryRun()) {
+      Migrator.requireWritten(cluster.confirm(subject, order.version()), subject, order.version());
+    }
+  }
+
   private void reportIfDue(Tally tally) {
     if (Clock.SYSTEM.nanos() - reportedNanos < REPORT_NANOS) {
       return;
     }
     reportedNanos = Clock.SYSTEM.nanos();
-    if (!order.isDryRun()) {
-      Migrator.requireWritten(cluster.versionsOf(subject), subject, order.version());
-    }
+    confirm();
     order
         .progress()
         .accept(

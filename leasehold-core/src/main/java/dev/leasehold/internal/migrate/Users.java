@@ -110,12 +110,17 @@ public final class Users {
     return Layout.ofLines(user.usage.layout());
   }
 
+  /** Returns a member whose newest version is this one, if there is any. */
+  Optional<Address> memberAt(int version) {
+    return newestAt(version).map(User::member).findFirst();
+  }
+
   private Stream<User> newestAt(int version) {
     return declaring().filter(user -> user.range().newest() == version);
   }
 
   /** Returns the topics and timers that any member stores with the same codec. */
-  List<Subject> companions() {
+  public List<Subject> companions() {
     return all.stream().flatMap(user -> user.usage.companions().stream()).distinct().toList();
   }
 
@@ -141,7 +146,7 @@ public final class Users {
                                 : "has " + user.range()));
     Stream<String> differing =
         newestAt(version)
-            .filter(user -> !layoutOf(user).equals(first))
+            .filter(user -> layoutOf(user).differenceFrom(Objects.requireNonNull(first)) != null)
             .map(
                 user ->
                     "the member at %s has another version %d than others, with a difference in %s"

@@ -10,6 +10,7 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.JsonSettings;
+import dev.leasehold.internal.schema.VersionEntries;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.VersionedCodec;
@@ -100,7 +101,7 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
   }
 
   private static long modelOf(Codec<?> codec) {
-    return codec instanceof VersionedCodec<?> versioned ? versioned.model : 0;
+    return codec instanceof VersionedCodec<?> versioned ? VersionEntries.modelOf(versioned) : 0;
   }
 
   /** An application's codec does not say what it holds, so it may hold anything. */

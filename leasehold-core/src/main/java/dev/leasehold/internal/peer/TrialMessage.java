@@ -80,4 +80,18 @@ public sealed interface TrialMessage extends Message {
   /** Answers {@link Convert}. The list is empty if the member lacks that version. */
   @Tag(463)
   record Converted(long number, List<Conversion> conversions) implements TrialMessage {}
+
+  /**
+   * Asks a member whose newest version this is to add its fields to a subject's entry. The answer
+   * is {@link Converted}: that entry or the reason for a refusal, or nothing from any other member.
+   */
+  @Tag(440)
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record OfferFields(long number, Subject subject, int version, byte[] entry)
+      implements TrialMessage {
+    @Override
+    public @Nullable Message at(Level peer) {
+      return peer.has(Level.V0_13) ? this : null;
+    }
+  }
 }

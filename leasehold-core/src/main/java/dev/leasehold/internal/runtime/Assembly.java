@@ -238,7 +238,10 @@ public final class Assembly {
 
     @Override
     public boolean isLive() {
-      return whyEnded == null && supervisor.hang() == null && !supervisor.hasLostTooManyThreads();
+      return whyEnded == null
+          && supervisor.hang() == null
+          && !supervisor.hasLostTooManyThreads()
+          && keys.schemas.versions.losses().isEmpty();
     }
 
     @Override
@@ -246,7 +249,9 @@ public final class Assembly {
       if (whyEnded != null) {
         return List.of("It is not live: " + whyEnded + ".");
       }
-      return Stream.concat(problems.sentences().stream(), subscriptions.problems().stream())
+      return Stream.of(
+              keys.schemas.versions.losses(), problems.sentences(), subscriptions.problems())
+          .flatMap(List::stream)
           .toList();
     }
 

@@ -28,7 +28,7 @@ public final class Encodings {
   public static SchemaEntry addedTo(SchemaEntry entry, String table, Map<String, String> byPath) {
     Line own = Forms.lineOfDetails("", byPath);
     Line known = entry.find(SchemaEntry.TOP, Step.FORM, own.name());
-    Forms forms = new Forms();
+    Forms forms = new Forms("");
     Line both = forms.merge(Stream.ofNullable(known).toList(), own, "$", false);
     forms.requireAccepted(entry, "number", keyOf(table));
     if (both.equals(known)) {

@@ -73,10 +73,18 @@ final class EntryFormat {
       out.writeEndObject();
     }
     out.writeEndObject();
+    if (!versions.entries().isEmpty()) {
+      out.writeObjectFieldStart("entries");
+      for (Map.Entry<Integer, String> each : new TreeMap<>(versions.entries()).entrySet()) {
+        out.writeFieldName(each.getKey().toString());
+        out.writeRawValue(each.getValue());
+      }
+      out.writeEndObject();
+    }
     out.writeEndObject();
   }
 
-  private static Versions versions(@Nullable Span stored) {
+  private static Versions versions(@Nullable Span stored, byte[] bytes) {
     if (stored == null) {
       return Versions.NONE;
     }
@@ -86,13 +94,19 @@ final class EntryFormat {
       layout.parts().forEach(path -> kinds.put(path.name(), path.text()));
       layouts.put(Integer.valueOf(layout.name()), new Layout(kinds));
     }
+    Map<Integer, String> entries = new TreeMap<>();
+    Span full = stored.get("entries");
+    for (Span entry : full == null ? List.<Span>of() : full.parts()) {
+      entries.put(Integer.valueOf(entry.name()), entry.json(bytes));
+    }
     return new Versions(
         Integer.parseInt(required(stored, "written").text()),
         Integer.parseInt(required(stored, "target").text()),
         Integer.parseInt(required(stored, "oldest").text()),
         Integer.parseInt(required(stored, "newest").text()),
         Long.parseLong(required(stored, "changes").text()),
-        layouts);
+        layouts,
+        entries);
   }
 
   private static void write(JsonGenerator out, Line line) throws IOException {
@@ -133,7 +147,7 @@ final class EntryFormat {
               .toList(),
           Rollout.read(entry),
           words(entry, "codecs", Function.identity()),
-          versions(entry.get("versions")));
+          versions(entry.get("versions"), bytes));
     } catch (IOException | IllegalArgumentException e) {
       throw new CodecException(
           "The table's entry in " + SchemaEntry.TABLE + " cannot be read: " + e.getMessage(), e);

@@ -43,11 +43,12 @@ final class EntryMerge {
   /** Where one build has an enum, and this one takes any text. */
   private final Set<Pair> mixesTexts = new HashSet<>();
 
-  private final Forms forms = new Forms();
+  private final Forms forms;
 
   private boolean changed;
 
-  private EntryMerge(SchemaEntry entry, BuildFields build) {
+  private EntryMerge(SchemaEntry entry, BuildFields build, Forms forms) {
+    this.forms = forms;
     this.entry = entry;
     this.build = build;
     isOfRelease08 = entry.isOfRelease08();
@@ -59,9 +60,16 @@ final class EntryMerge {
    * @throws CodecException if the build does not fit
    */
   static SchemaEntry of(SchemaEntry entry, BuildFields build) {
-    EntryMerge merge = new EntryMerge(entry, build);
+    Forms forms = new Forms("");
+    SchemaEntry grown = of(entry, build, forms);
+    forms.requireAccepted(entry);
+    return grown;
+  }
+
+  /** The same, but the caller must ask {@code forms} whether they have changed. */
+  static SchemaEntry of(SchemaEntry entry, BuildFields build, Forms forms) {
+    EntryMerge merge = new EntryMerge(entry, build, forms);
     merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", false);
-    merge.forms.requireAccepted(entry);
     return merge.changed ? entry.with(merge.places) : entry;
   }
 
@@ -269,7 +277,7 @@ final class EntryMerge {
   }
 
   /** A build that lacks a field leaves it out while it is unset, which fixes its default. */
-  private static Line asGuest(Line line) {
+  static Line asGuest(Line line) {
     return line.asGuest().equals(Guest.NEVER_UNSET) ? line : line.with(Note.LEFT_OUT);
   }
 

@@ -46,7 +46,12 @@ public final class Forms {
   /** Each changed fact in full, with its path. */
   private final Set<String> changedFacts = new TreeSet<>();
 
-  Forms() {}
+  /** Is a part of each code, so that what is accepted for one version admits nothing in another. */
+  private final String scope;
+
+  Forms(String scope) {
+    this.scope = scope;
+  }
 
   static List<Line> linesOf(String name, Form form) {
     Line main =
@@ -176,7 +181,7 @@ public final class Forms {
 
   /** The same, with the word for what a field is stored under, and the entry's key. */
   void requireAccepted(SchemaEntry entry, String label, String key) {
-    String code = "%016x".formatted(Digest.ofText(String.join("\n", changedFacts)));
+    String code = "%016x".formatted(Digest.ofText(scope + String.join("\n", changedFacts)));
     if (!changes.isEmpty() && entry.find(SchemaEntry.TOP, Step.ACCEPTED, code) == null) {
       throw EntryMerge.refusal(
           "%s%s. So stored values may read in another sense. Undo that, or give the field a new"

@@ -123,6 +123,7 @@ final class Guests {
         guests.put(known.name(), new Guest(unset, own.name(), false));
       }
     }
+    MovedFields.droppedAt(entry, build, pair).forEach(name -> guests.put(name, Guest.MOVED));
     return guests;
   }
 

@@ -77,7 +77,13 @@ public record Line(
      * What builds can read in the field, the element or the value of this name. Its kinds are words
      * of {@link dev.leasehold.internal.codec.json.Takes}. Releases before 0.10.0 add none.
      */
-    TAKES;
+    TAKES,
+    /** Says that a build moves what the retired field of this name holds into another. */
+    MOVED,
+    /**
+     * Says that a scan has found that field in no value, so that a build may do without the move.
+     */
+    DRAINED;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -149,7 +155,18 @@ public record Line(
   String pathBelow(String above) {
     return switch (step) {
       case VALUE, ACCEPTED -> "$";
-      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID, FORM, RETURNED, TAKES ->
+      case FIELD,
+          TYPE_ID,
+          IGNORED,
+          DROPPED,
+          DEFAULT,
+          RENAMED,
+          OUTER_ID,
+          FORM,
+          RETURNED,
+          TAKES,
+          MOVED,
+          DRAINED ->
           above + "." + name;
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";

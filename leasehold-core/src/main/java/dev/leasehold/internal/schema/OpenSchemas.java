@@ -110,11 +110,13 @@ public final class OpenSchemas implements Payloads {
   }
 
   public void lostLease() {
+    versions.lostLease();
     byName.values().forEach(TableSchema::lostLease);
   }
 
   /** Hears that the member has a new lease. */
   public void joined(long nowNanos) {
+    versions.joined();
     byName.values().forEach(schema -> schema.rejoined(nowNanos));
   }
 
@@ -254,9 +256,9 @@ public final class OpenSchemas implements Payloads {
           && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
         check(legend).requireSameSense(OpenSchemas.this::admitsBoth);
       } else if (legend != null && legend.isUnchecked()) {
-        String retired = RetiredFields.oneSetIn(PayloadType.of(codec).layout(), split.json());
-        if (retired != null) {
-          throw leftByFunctionDown("a field with the retired name '" + retired + "'");
+        List<String> retired = RetiredFields.setIn(PayloadType.of(codec).layout(), split.json());
+        if (!retired.isEmpty()) {
+          throw leftByFunctionDown("a field with the retired name '" + retired.get(0) + "'");
         }
       }
     }

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.DecodedState;
@@ -12,6 +13,7 @@ import dev.leasehold.internal.schema.Line.Step;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Layout;
 import dev.leasehold.internal.version.VersionedCodec;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,6 +51,9 @@ public final class PayloadType {
   /** The digest of its name. */
   final int name;
 
+  /** The digest of all that an entry would record of it. */
+  final long digest;
+
   /** Whether no legend of this type has a fact, as with most records. */
   final boolean spellsAllOut;
 
@@ -61,6 +66,7 @@ public final class PayloadType {
   private PayloadType(JsonCodec<?> codec) {
     this.codec = codec;
     build = new BuildFields(codec);
+    digest = Digest.ofText(new String(build.entry.toBytes(), StandardCharsets.UTF_8));
     List<List<Line>> lines = new ArrayList<>();
     for (List<Line> own : build.entry.places()) {
       int place = lines.size();

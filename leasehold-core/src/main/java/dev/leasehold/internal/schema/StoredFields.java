@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,11 +114,28 @@ public final class StoredFields {
 
   /** Returns the value without its retired fields, which a write may drop. */
   public byte[] withoutRetired() {
+    return without(Stream.concat(fields.stream(), ignored.stream()).filter(this::isDropped));
+  }
+
+  /** Returns the paths of the unset fields that some build lacks. */
+  Set<String> unsetGuests() {
+    return unset().map(Field::path).collect(Collectors.toSet());
+  }
+
+  byte[] withoutUnset(Set<String> paths) {
+    return without(unset().filter(field -> paths.contains(field.path())));
+  }
+
+  private Stream<Field> unset() {
+    return fields.stream()
+        .filter(field -> field.line != null && field.line.notes().contains(Line.Note.LEFT_OUT))
+        .filter(field -> !field.isColumn() || field.index + 1 == field.holder.parts().size())
+        .filter(field -> !isSet(field));
+  }
+
+  private byte[] without(Stream<Field> some) {
     BitSet cut = new BitSet();
-    Stream.concat(fields.stream(), ignored.stream())
-        .filter(this::isDropped)
-        .sorted(Comparator.comparingInt(Field::index))
-        .forEach(field -> cut(field, cut));
+    some.sorted(Comparator.comparingInt(Field::index)).forEach(field -> cut(field, cut));
     return cut.isEmpty() ? bytes : left(cut, Map.of());
   }
 
@@ -142,6 +162,29 @@ public final class StoredFields {
                     part ->
                         part.name().equals(line.name())
                             && !line.asGuest().isUnsetAs(part.json(bytes))));
+  }
+
+  /** Returns the paths at which the objects of a place have something under a name. */
+  Stream<String> filled(int place, String name) {
+    return Stream.concat(
+        Stream.concat(fields.stream(), ignored.stream())
+            .filter(field -> field.place == place && isFilled(field.span(), name))
+            .map(Field::path),
+        unclear.stream()
+            .filter(each -> each.part.all().anyMatch(part -> isFilled(part, name)))
+            .map(each -> each.path + "." + name));
+  }
+
+  private static boolean isFilled(Span part, String name) {
+    return part.name().equals(name) && !Meanings.isEmpty(part);
+  }
+
+  /** Returns the paths of the fields that an object has under a second name. */
+  Stream<String> repeated() {
+    Set<List<Object>> met = new HashSet<>();
+    return fields.stream()
+        .filter(each -> each.line != null && !met.add(List.of(each.holder.start(), each.line)))
+        .map(Field::path);
   }
 
   /** Whether each of its objects is known to have all of its fields. */

@@ -154,6 +154,11 @@ public final class TableSchema {
     }
   }
 
+  /** Returns the fields that earlier builds move, and that this one would drop. */
+  public MovedFields movedIn(SchemaEntry entry) {
+    return new MovedFields(entry, build);
+  }
+
   /** Returns what this member must make of the entry before it drops a field that has returned. */
   public SchemaEntry withArrival(SchemaEntry entry) {
     Absence last = absence.get();

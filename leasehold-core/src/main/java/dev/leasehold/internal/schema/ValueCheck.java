@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ public final class ValueCheck {
 
   private final SchemaEntry entry;
   private final IdentityHashMap<Line, PartCheck> parts = new IdentityHashMap<>();
+
+  private final Map<Integer, ValueCheck> versions = new ConcurrentHashMap<>();
 
   public ValueCheck(SchemaEntry entry) {
     this.entry = entry;
@@ -66,15 +70,7 @@ public final class ValueCheck {
     VersionMark.Split split = VersionMark.ofKind(kind).split(stored);
     byte[] value = split.body();
     if (kind.equals(JsonCodec.KIND)) {
-      Layout layout = entry.versions().layouts().get(split.version());
-      String stranger = layout == null ? null : layout.strangerIn(value);
-      if (stranger != null) {
-        throw new CodecException(
-            "the value has %s, which version %d cannot hold".formatted(stranger, split.version()),
-            null);
-      } else if (split.version() == 0 && entry.hasFields()) {
-        requireReadable(table, value);
-      }
+      requireOfVersion(table, split.version(), value);
       return;
     }
     try {
@@ -84,6 +80,25 @@ public final class ValueCheck {
           "the table '%s' has a codec of the kind '%s', and %s"
               .formatted(table, kind, e.getMessage()),
           e);
+    }
+  }
+
+  /** A version has only a layout if release 0.12.0 has recorded it, or it is a payload's first. */
+  private void requireOfVersion(String table, int version, byte[] value) {
+    ValueCheck check =
+        version == 0
+            ? this
+            : versions.computeIfAbsent(
+                version, unused -> new ValueCheck(VersionEntries.of(entry, version)));
+    Layout layout = entry.versions().layouts().get(version);
+    if (check.entry.hasFields()) {
+      check.requireReadable(table, version, value);
+    } else if (layout != null) {
+      String stranger = layout.strangerIn(value);
+      if (stranger != null) {
+        throw new CodecException(
+            "the value has %s, which version %d cannot hold".formatted(stranger, version), null);
+      }
     }
   }
 
@@ -111,7 +126,7 @@ public final class ValueCheck {
     }
   }
 
-  private void requireReadable(String table, byte[] value) {
+  private void requireReadable(String table, int version, byte[] value) {
     Set<String> misfits = new LinkedHashSet<>();
     Set<String> unlisted = new HashSet<>();
     StoredFields.Visitor look =
@@ -125,14 +140,19 @@ public final class ValueCheck {
             misfits.add(misfit + " in " + path);
           }
         };
-    new StoredFields(entry, value, look)
-        .strangers().stream()
-            .filter(field -> unlisted.stream().noneMatch(field::startsWith))
-            .forEach(misfits::add);
+    StoredFields stored = new StoredFields(entry, value, look);
+    if (version > 0) {
+      stored.repeated().forEach(path -> misfits.add(path + " beside another name of that field"));
+    }
+    stored.strangers().stream()
+        .filter(field -> unlisted.stream().noneMatch(field::startsWith))
+        .forEach(misfits::add);
     if (!misfits.isEmpty()) {
       throw new CodecException(
-          "the value has %s, which no build of the table '%s' can read. `leasehold schema` lists its fields"
-              .formatted(String.join(" and ", misfits.stream().limit(MOST_NAMED).toList()), table),
+          "the value has %s, which no build of %s can read. `leasehold schema` lists its fields"
+              .formatted(
+                  String.join(" and ", misfits.stream().limit(MOST_NAMED).toList()),
+                  version == 0 ? "the table '" + table + "'" : "version " + version),
           null);
     }
   }

@@ -146,7 +146,7 @@ public final class ScratchCells implements Cells {
     byte[] bytes = encoded.bytes();
     if (bytes == null) {
       return encoded;
-    } else if (!use.verdict.isDone()) {
+    } else if (use.isWaiting()) {
       throw refusal(use.unknown(), "", index, Remedy.PATIENCE);
     }
     return encoded.restated(use.stored(bytes, encoded.shared()));

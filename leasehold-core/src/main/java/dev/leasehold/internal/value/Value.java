@@ -14,6 +14,7 @@ import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
+import dev.leasehold.internal.schema.VersionEntries;
 import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Buffer;
@@ -169,7 +170,7 @@ public final class Value {
    */
   public static long model(Codec<?> codec) {
     if (codec instanceof VersionedCodec<?> versioned) {
-      return versioned.model;
+      return VersionEntries.modelOf(versioned);
     }
     return codec instanceof JsonCodec<?> json ? json.model() : 0;
   }

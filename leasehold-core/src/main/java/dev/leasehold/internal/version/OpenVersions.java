@@ -6,8 +6,13 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +24,18 @@ public final class OpenVersions {
   /** A program may make up its topics' names as it runs. */
   private static final int MOST_NOTED = 2 * Limits.MAX_TABLES;
 
+  /** Its one usage has the tables whose entries the member has begun as its companions. */
+  public static final Subject BEGUN = Subject.table("leasehold.begun");
+
   /** {@code user} is a codec, or a tool. */
   private record Opening(Subject subject, Object user) {}
 
   private final Map<Opening, VersionUse> declared = new ConcurrentHashMap<>();
   private final Map<Opening, Usage> others = new ConcurrentHashMap<>();
+  private final Set<Subject> begun = ConcurrentHashMap.newKeySet();
+  private final Map<Subject, String> lost = new ConcurrentHashMap<>();
+  private final AtomicLong leaseChanges = new AtomicLong();
+  private final Queue<Runnable> rechecks = new ConcurrentLinkedQueue<>();
   private volatile Consumer<VersionUse> follower = use -> {};
 
   /** Names what gets a new use its entry. */
@@ -38,7 +50,8 @@ public final class OpenVersions {
     if (use != null) {
       return use;
     }
-    VersionUse fresh = new VersionUse(subject, codec);
+    VersionUse fresh =
+        new VersionUse(subject, subject.kind() == Subject.Kind.TABLE ? codec.forOneTable() : codec);
     use = declared.putIfAbsent(opening, fresh);
     if (use == null) {
       follower.accept(fresh);
@@ -81,8 +94,59 @@ public final class OpenVersions {
         .toList();
   }
 
+  /** Returns the versions that this member writes with a codec, for each of its subjects. */
+  public Stream<Integer> writtenWith(VersionedCodec<?> codec) {
+    return declared.values().stream()
+        .filter(use -> use.codec.equals(codec))
+        .flatMap(use -> Stream.ofNullable(use.written()));
+  }
+
+  /** Notes that this member has found no entry for a table. */
+  public void noteBegun(Subject table) {
+    begun.add(table);
+  }
+
+  /** Notes that a subject has refused this member after it was opened. Returns false if it had. */
+  public boolean noteLost(Subject subject, String refusal) {
+    return lost.putIfAbsent(subject, refusal) == null;
+  }
+
+  /** Says for each such subject why the member is not live. */
+  public List<String> losses() {
+    return lost.values().stream()
+        .map(refusal -> "It is not live, since it was away during a migration. " + refusal + ".")
+        .toList();
+  }
+
+  public void lostLease() {
+    leaseChanges.incrementAndGet();
+  }
+
+  /** Hears that the member has a new lease. */
+  public void joined() {
+    leaseChanges.incrementAndGet();
+    rechecks.forEach(Runnable::run);
+  }
+
+  /** Returns how often one of those has happened. */
+  public long leaseChanges() {
+    return leaseChanges.get();
+  }
+
+  /** Names something that must look for a switch under each new lease. It must be brief. */
+  public void afterEachJoin(Runnable recheck) {
+    rechecks.add(recheck);
+  }
+
+  public List<Subject> begun() {
+    return List.copyOf(begun);
+  }
+
   /** Says how this member uses a subject. */
   public List<Usage> describe(Subject subject) {
+    if (subject.equals(BEGUN)) {
+      return List.of(new Usage("", null, null, List.of(), begun(), ""));
+    }
     List<Usage> all = new ArrayList<>();
     others.forEach(
         (opening, usage) ->

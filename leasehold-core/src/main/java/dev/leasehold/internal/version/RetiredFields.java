@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The fields in some JSON that the classes of one {@link Layout} list in {@code Retired}. */
 public final class RetiredFields {
@@ -35,17 +34,20 @@ public final class RetiredFields {
     return found.isEmpty() ? json : JsonTrees.write(tree);
   }
 
-  /** Names one that is not empty, or returns null. */
-  public static @Nullable String oneSetIn(Layout layout, byte[] json) {
+  /** Names those that are not empty. */
+  public static List<String> setIn(Layout layout, byte[] json) {
     if (!layout.retiresAny()) {
-      return null;
+      return List.of();
     }
     return new RetiredFields(layout, JsonTrees.read(json))
         .found.stream()
-            .filter(field -> !EMPTY.contains(field.holder.path(field.name).toString()))
+            .filter(field -> !isEmpty(field.holder.path(field.name)))
             .map(Field::name)
-            .findFirst()
-            .orElse(null);
+            .toList();
+  }
+
+  static boolean isEmpty(JsonNode json) {
+    return json.isEmpty() && EMPTY.contains(json.toString());
   }
 
   private void find(String asked, JsonNode json) {

@@ -18,6 +18,9 @@ public final class VersionUse {
 
   private volatile @Nullable Known known;
 
+  /** Why a switch that this member has missed has ended its use, or null. */
+  private volatile @Nullable String loss;
+
   private record Known(
       Versions versions, Consumer<byte[]> check, UnaryOperator<byte[]> kept, boolean hasVersion0) {}
 
@@ -37,6 +40,21 @@ public final class VersionUse {
     known = new Known(versions, check, kept, first != null && first.isClosed());
   }
 
+  /** Has writes wait until the entry has been {@linkplain #learn learnt} again. */
+  public void forget() {
+    known = null;
+  }
+
+  /** Ends this use for good, since a version that it cannot share has been switched to. */
+  public void lose(String reason) {
+    loss = reason;
+  }
+
+  /** Whether a write must wait for the entry. */
+  public boolean isWaiting() {
+    return (known == null || !verdict.isDone()) && refusal() == null;
+  }
+
   /** Whether version 0 is written, and the entry lists every field that it can have. */
   public boolean knowsVersion0() {
     Known now = known;
@@ -51,7 +69,7 @@ public final class VersionUse {
 
   /** Returns why this build must not use the subject, or null if nothing says so yet. */
   public @Nullable String refusal() {
-    return verdict.getNow(Optional.empty()).orElse(null);
+    return verdict.getNow(Optional.empty()).orElse(loss);
   }
 
   /** Returns the version in which this member stores, or null until it has been admitted. */

@@ -3,10 +3,16 @@ package dev.leasehold.internal.version;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.json.Assumption;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +27,21 @@ public final class VersionedCodec<V> implements Codec<V> {
   public final Range range;
   public final VersionMark mark;
 
-  final Layout layout;
+  public final Layout layout;
 
   /** Equal in two builds only if they encode the same version, with the same fields. */
   public final long model;
 
   /** The first leads from the oldest version. */
   private final List<Step> steps;
+
+  /** Null if the class has none. */
+  private final @Nullable FormerNames formerNames;
+
+  /** It is {@link #plain}, or for one table an equal codec that keeps to the entry's defaults. */
+  private final Codec<V> reader;
+
+  private volatile EarlierBuilds earlier = EarlierBuilds.NONE;
 
   /**
    * Bytes in another version.
@@ -48,6 +62,35 @@ public final class VersionedCodec<V> implements Codec<V> {
     range = rangeOf(steps.isEmpty() ? newest : steps.get(steps.size() - 1).version());
     layout = Layout.of(plain);
     model = Digest.mix(layout.digest(), range.newest()) | 1;
+    FormerNames names = plain instanceof JsonCodec<V> json ? new FormerNames(json.outline()) : null;
+    formerNames = names == null || names.isEmpty() ? null : names;
+    reader = plain;
+  }
+
+  private VersionedCodec(VersionedCodec<V> same) {
+    plain = same.plain;
+    steps = same.steps;
+    mark = same.mark;
+    range = same.range;
+    layout = same.layout;
+    model = same.model;
+    formerNames = same.formerNames;
+    reader = plain instanceof JsonCodec<V> json ? json.withGuests(outline -> Map.of()) : plain;
+  }
+
+  /** Returns an equal codec that can {@link #learn} a table's entry. */
+  VersionedCodec<V> forOneTable() {
+    return new VersionedCodec<>(this);
+  }
+
+  /**
+   * Takes in its table's entry, with what that says the missing fields of this version stand for.
+   */
+  public void learn(EarlierBuilds builds, List<Assumption> defaults) {
+    earlier = builds;
+    if (reader instanceof JsonCodec<V> json) {
+      json.assume(defaults);
+    }
   }
 
   private Range rangeOf(int newest) {
@@ -96,10 +139,53 @@ public final class VersionedCodec<V> implements Codec<V> {
   /** Decodes bytes. They are {@code checked} if an earlier reading has taken them. */
   public V read(byte[] stored, boolean checked) {
     VersionMark.Split split = readable(stored);
-    int origin = split.version();
-    byte[] body = raised(split.body(), split.version(), range.newest(), !checked);
     try {
-      return StrictReads.read(plain, body, checked);
+      return read(split.body(), split.version(), checked);
+    } catch (CodecException e) {
+      return (split.version() == 0 ? readWithoutUnset(split.body()) : Optional.<V>empty())
+          .orElseThrow(() -> e);
+    }
+  }
+
+  /**
+   * A build that was rolled back leaves its unset fields in the values that it has written, and no
+   * function expects them. Only those that are in the way are left out.
+   */
+  private Optional<V> readWithoutUnset(byte[] body) {
+    EarlierBuilds builds = earlier;
+    Set<String> left = new TreeSet<>(builds.unsetIn(body));
+    Optional<V> value = left.isEmpty() ? Optional.empty() : tryToRead(builds.without(body, left));
+    for (String path : value.isPresent() ? List.copyOf(left) : List.<String>of()) {
+      left.remove(path);
+      Optional<V> fuller = tryToRead(builds.without(body, left));
+      if (fuller.isPresent()) {
+        value = fuller;
+      } else {
+        left.add(path);
+      }
+    }
+    return value;
+  }
+
+  private Optional<V> tryToRead(byte[] ofVersion0) {
+    try {
+      return Optional.of(read(ofVersion0, 0, false));
+    } catch (CodecException stillFails) {
+      return Optional.empty();
+    }
+  }
+
+  private V read(byte[] stored, int origin, boolean checked) {
+    byte[] body = raised(stored, origin, range.newest(), !checked);
+    try {
+      V value = StrictReads.read(reader, body, checked);
+      if (!checked) {
+        requireNoneDropped(body);
+      }
+      if (!checked && origin < range.newest() && formerNames != null) {
+        requireNonePassedOver(formerNames, stored, origin, body, value);
+      }
+      return value;
     } catch (CodecException e) {
       String problem =
           origin == range.newest()
@@ -109,6 +195,48 @@ public final class VersionedCodec<V> implements Codec<V> {
                   .formatted(origin, range.newest());
       throw new CodecException(problem + " " + e.getMessage(), e);
     }
+  }
+
+  /** An earlier build would have moved what a retired field holds, and this one would drop it. */
+  private void requireNoneDropped(byte[] body) {
+    Set<String> moved = earlier.moved();
+    for (String name : moved.isEmpty() ? List.<String>of() : RetiredFields.setIn(layout, body)) {
+      if (moved.contains(name) && (formerNames == null || !formerNames.moved.contains(name))) {
+        throw new CodecException(
+            "It holds the retired field '%s', which an earlier build moves and this one would drop"
+                .formatted(name),
+            null);
+      }
+    }
+  }
+
+  /**
+   * The functions must make the same of a value whether or not it has been written since a rename.
+   */
+  private void requireNonePassedOver(
+      FormerNames names, byte[] stored, int origin, byte[] raised, V value) {
+    Set<String> used = names.usedIn(raised, plain.encode(value));
+    if (used.isEmpty()) {
+      return;
+    }
+    RuntimeException failure = null;
+    try {
+      byte[] rewritten =
+          Collections.disjoint(used, names.moved)
+              ? names.renamed(stored, used)
+              : plain.encode(StrictReads.read(reader, stored, false));
+      V other = StrictReads.read(reader, raised(rewritten, origin, range.newest(), false), false);
+      if (StrictReads.difference(plain, value, other) == null) {
+        return;
+      }
+    } catch (CodecException e) {
+      failure = e;
+    }
+    throw new CodecException(
+        ("The function has left %s, which the class reads only as a former name, and may have passed"
+                + " over what that holds. Have it give that its present name and place first")
+            .formatted(String.join(" and ", used)),
+        failure);
   }
 
   private VersionMark.Split readable(byte[] stored) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,6 +19,7 @@ import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class VersionedCodecTest {
@@ -77,7 +79,8 @@ class VersionedCodecTest {
                 + "'$<Leaf>':'object','$<Leaf>.rank':'text','$<Leaf>.rank=HIGH':'HIGH',"
                 + "'$<Leaf>.rank=LOW':'LOW'}}},'places':[[]]}");
     VersionedCodec<Node> codec = new VersionedCodec<>(Codecs.json(Node.class), 2, List.of());
-    SchemaEntry entry = SchemaEntry.NONE.with(Versions.NONE.begunBy(codec));
+    SchemaEntry entry =
+        SchemaEntry.NONE.with(new Versions(2, 2, 2, 2, 2, Map.of(2, codec.layout), Map.of()));
 
     assertThat(entry.toBytes()).asString().isEqualTo(new String(sample, UTF_8));
     assertThat(SchemaEntry.of(sample)).isEqualTo(entry);
@@ -247,5 +250,44 @@ class VersionedCodecTest {
     Stats stats = new Stats(Map.of("damage", 12345678.0));
     Codec<Stats> codec = Codecs.versioned(plain, Migration.json(1, json -> {}, json -> {}));
     assertThat(codec.decode(plain.encode(stats))).isEqualTo(stats);
+  }
+
+  enum Metal {
+    @JsonAlias("COPPER")
+    BRONZE
+  }
+
+  record Renamed(@JsonAlias("gold") long coins, Metal metal, long fame) {}
+
+  private static Codec<Renamed> renamed(Consumer<ObjectNode> up, Consumer<ObjectNode> down) {
+    return Codecs.versioned(Codecs.json(Renamed.class), Migration.json(1, up, down));
+  }
+
+  private static Consumer<ObjectNode> adding(long coins) {
+    return json -> {
+      if (json.has("coins") && json.path("metal").asText().equals("BRONZE")) {
+        json.put("coins", json.get("coins").asLong() + coins);
+      }
+    };
+  }
+
+  @Test
+  void aFunctionUpThatPassesOverAFormerNameIsRefused() {
+    Codec<Renamed> codec = renamed(adding(10), adding(-10));
+    assertThat(codec.decode(json("{'coins':5,'metal':'BRONZE'}")).coins).isEqualTo(15);
+    assertThatThrownBy(() -> codec.decode(json("{'gold':5,'metal':'BRONZE'}")))
+        .hasMessageContainingAll("left gold", "former name");
+    assertThatThrownBy(() -> codec.decode(json("{'coins':5,'metal':'COPPER'}")))
+        .hasMessageContainingAll("left COPPER", "former name");
+  }
+
+  @Test
+  void oneThatDoesNotCareForThatNamePasses() {
+    Codec<Renamed> codec =
+        renamed(
+            json -> json.set("fame", json.remove("xp")),
+            json -> json.set("xp", json.remove("fame")));
+    assertThat(codec.decode(json("{'gold':5,'metal':'COPPER','xp':2}")))
+        .isEqualTo(new Renamed(5, Metal.BRONZE, 2));
   }
 }

@@ -57,6 +57,21 @@ class EntryCopiesTest {
     }
   }
 
+  @Test
+  void aTableThatIsNotJsonHasThemToo(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, file -> file)) {
+      member(cluster).table("players", Codecs.string());
+      Table<String> entries = entries(cluster);
+      TestCluster.until(() -> COPIES.stream().allMatch(copy -> entries.get(copy) != null));
+
+      COPIES.forEach(entries::delete);
+      member(cluster).table("players", Codecs.string());
+
+      String entry = entries.get("players");
+      TestCluster.until(() -> COPIES.stream().allMatch(copy -> entry.equals(entries.get(copy))));
+    }
+  }
+
   record Ranked(long gold, long rank) {}
 
   @Test

@@ -2,6 +2,7 @@ package dev.leasehold.server.inspect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +16,7 @@ import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
 import java.io.ByteArrayInputStream;
@@ -87,6 +89,28 @@ class MigrateCommandTest {
     try (Leasehold old = member()) {
       old.table(table, OLD).put("ada", new Old(gold));
     }
+  }
+
+  record Famous(long gold, long fame) {}
+
+  @Test
+  void aFieldThatVersion0HasRetiredCanBeRepairedInALaterOne(@TempDir Path folder) {
+    store("retired", 5);
+    try (Leasehold canary = member()) {
+      canary.table("retired", Codecs.json(Famous.class)).put("ada", new Famous(5, 7));
+    }
+    String saved = folder.resolve("fame.jsonl").toString();
+    assertThat(cluster.run("schema", "retired", "--retire", "$.fame", "--save", saved).status())
+        .isZero();
+    Migration addsFame = Migration.json(1, json -> {}, json -> json.remove("fame"));
+    Codec<Famous> codec = Codecs.versioned(Codecs.json(Famous.class), addsFame);
+    member().table("retired", codec);
+    assertThat(cluster.run("migrate", "retired", "--to", "1").status()).isZero();
+
+    RepairCheck check = RepairCheck.of(member().table("retired", Codecs.raw()));
+    Value famous = Value.of(codec.encode(new Famous(5, 9)));
+    assertThatCode(() -> check.requireByEntry(famous, Value.ABSENT, true))
+        .doesNotThrowAnyException();
   }
 
   @Test

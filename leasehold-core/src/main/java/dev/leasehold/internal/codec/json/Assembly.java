@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One object while it is read. Its constructor and its setters run here. */
@@ -228,9 +227,8 @@ final class Assembly {
     converts = true;
     if (property.parameter < 0 && property.setterMethod != null) {
       lastSetters().addCarrier(property);
-    } else if (property.parameter >= 0
-        && Stream.of(shape.properties).anyMatch(each -> each.parameter < 0)) {
-      throw in.cannotMoveOut();
+    } else if (property.parameter >= 0) {
+      lastSetters().followCarrierIntoCreator();
     }
   }
 
@@ -342,7 +340,7 @@ final class Assembly {
       noteUnknown(made, extras);
       in.at = outer;
     }
-    in.carriers += hasFormer && holdsUnstored(made) ? 1 : 0;
+    in.carriers += hasFormer && (lastSetters().hasChangedNothing() || holdsUnstored(made)) ? 1 : 0;
     return creation == null ? made : creation.result(in, made);
   }
 
@@ -415,6 +413,9 @@ final class Assembly {
       Object each = values[property.index];
       if (plain != null && each != null) {
         filled.set(property.index, lastSetters().isFilled(property, valueOf(each), made, plain));
+      }
+      if (last != null && each != null && !filled.get(property.index)) {
+        last.requireNothingReplaced(property, valueOf(each), made, plain != null);
       }
     }
     for (int i = 0; i < values.length; i++) {

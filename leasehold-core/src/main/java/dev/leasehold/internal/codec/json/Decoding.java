@@ -60,8 +60,8 @@ final class Decoding implements Snapshots.Knowledge {
   @Nullable UnknownFields unknown;
 
   /**
-   * How many objects have taken a former field, and hold something that is not stored. Their
-   * holders' code may move that on.
+   * How many objects have taken a former field, and hold something that is not stored or have kept
+   * nothing of it. Their holders' code may move that on.
    */
   int carriers;
 
@@ -162,7 +162,7 @@ final class Decoding implements Snapshots.Knowledge {
   /** Returns the failure for a holder whose code cannot be made to run last. */
   IOException cannotMoveOut() {
     return new IOException(
-        "an inner object takes a retired field, and has state that is not stored. What its holder"
+        "an inner object takes a retired field, and may keep it where it is not stored. What its holder"
             + " moves out of that would be lost. "
             + ListedFields.TO_DECLARE);
   }

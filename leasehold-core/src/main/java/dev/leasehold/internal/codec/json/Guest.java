@@ -19,13 +19,21 @@ public record Guest(String json, @Nullable String ownName, boolean isDropped) {
   /** A retired place of an array. Only a table's entry has the name of what it holds. */
   public static final Guest DROPPED = new Guest("", null, true);
 
+  /** A retired field that another build moves. This one cannot read a value that has it filled. */
+  public static final Guest MOVED = new Guest("moved", null, true);
+
   public Guest(String json) {
     this(json, null, false);
   }
 
   /** Throws if passing over a stored one would show this build's field as unset. */
   void requireNoRename(Class<?> holder, Node stored) throws IOException {
-    if (ownName != null && !isUnsetAs(stored)) {
+    if (equals(MOVED) && !stored.isEmpty()) {
+      throw new IOException(
+          ("A stored %s has the retired field '%s', which an earlier build moves and this one would"
+                  + " drop. Write the value once with a build that moves it")
+              .formatted(holder.getName(), stored.name));
+    } else if (ownName != null && !isUnsetAs(stored)) {
       throw new IOException(
           "A stored %s has '%s' under the name '%s'. Put @JsonAlias(\"%3$s\") on it"
               .formatted(holder.getName(), ownName, stored.name));

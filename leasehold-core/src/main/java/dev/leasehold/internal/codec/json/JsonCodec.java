@@ -311,6 +311,11 @@ public final class JsonCodec<V> implements Schema<V> {
     return writing(() -> binding.traceRequest(value).tree(true));
   }
 
+  /** Whether its type is a plain record, whose JSON says all that it means. */
+  public boolean isPlainRecord() {
+    return binding instanceof RecordBinding;
+  }
+
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */
   public long model() {
     return binding.model;

@@ -33,7 +33,13 @@ final class LastSetters {
   /** The fields that are read and never written, and that the creator is given. */
   private final List<Property> formerParameters = new ArrayList<>(0);
 
+  /** Whether the creator is given an inner object that may carry a former field's contents. */
+  private boolean createsFromCarrier;
+
   private boolean hasConverted;
+
+  /** Whether these have left all of the object's stored fields as they were. */
+  private boolean hasChangedNothing;
 
   /** Whether a field has been given up whole. A setter that only limits its own fills no other. */
   private boolean hasMoved;
@@ -83,6 +89,40 @@ final class LastSetters {
   /** Hears that the creator is given such a field, so that nothing it has done may be put back. */
   void followCreator(Property parameter) {
     formerParameters.add(parameter);
+  }
+
+  void followCarrierIntoCreator() {
+    createsFromCarrier = true;
+  }
+
+  /**
+   * Fails if a setter would replace what the creator may have moved, and no object without the move
+   * shows whether it has.
+   */
+  void requireNothingReplaced(
+      Property property, @Nullable Object stored, Object made, boolean isRehearsed)
+      throws IOException {
+    if (property.setter == null
+        || has(property)
+        || !(createsFromCarrier || (!isRehearsed && !formerParameters.isEmpty()))) {
+      return;
+    } else if (shape.creator.build != null) {
+      throw in.cannotMoveOut();
+    }
+    Object held = isShown(property) ? property.valueIn(made) : null;
+    if (!FieldDefault.isEmpty(held)
+        && !property.missing.isStampedByItsClass()
+        && !property.missing.isInitial(held)
+        && !isSame(stored, held)) {
+      throw new IOException(
+          "the creator may have moved a retired field into %s, which would be lost under the stored value. %s"
+              .formatted(property.place, ListedFields.TO_DECLARE));
+    }
+  }
+
+  /** Whether what these were given has gone somewhere else, as into a static field. */
+  boolean hasChangedNothing() {
+    return hasChangedNothing;
   }
 
   /** Returns the object that a converting creator makes if it has nothing to convert, or null. */
@@ -139,6 +179,7 @@ final class LastSetters {
     // A builder shows no fields.
     Settling looking = shape.creator.build == null && !waiting.isEmpty() ? settling : null;
     BitSet unset = looking == null ? new BitSet() : settle(looking, filled, isGiven);
+    Object whole = looking != null && hasMoved ? in.snapshots().take(filled) : null;
     Object made = filled;
     for (int i = waiting.nextSetBit(0); i >= 0; i = waiting.nextSetBit(i + 1)) {
       Property property = shape.properties[i];
@@ -154,6 +195,7 @@ final class LastSetters {
         hasMoved = FieldDefault.isEmpty(held) || property.missing.isInitial(held);
       }
     }
+    hasChangedNothing = whole != null && in.snapshots().compare(whole, made) == Change.NONE;
     if (looking != null && hasMoved) {
       unset.stream().forEach(looking::release);
     }
@@ -162,7 +204,7 @@ final class LastSetters {
 
   /** Holds the object's other code to the usual rules, and returns the fields that are unset. */
   private BitSet settle(Settling looking, Object filled, IntPredicate isGiven) throws IOException {
-    looking.settle(filled, formerParameters.isEmpty());
+    looking.settle(filled, formerParameters.isEmpty() && !createsFromCarrier);
     BitSet unset = new BitSet();
     for (Property property : shape.properties) {
       Assumption assumption = in.assumptionOf(property);

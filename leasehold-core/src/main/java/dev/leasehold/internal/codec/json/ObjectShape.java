@@ -363,6 +363,20 @@ final class ObjectShape extends Shape {
   }
 
   @Override
+  public Set<String> moved() {
+    return withUnwrapped()
+        .flatMap(
+            each ->
+                each.retired.stream()
+                    .filter(
+                        name ->
+                            each.byName.containsKey(name)
+                                ? each.byName.get(name) instanceof InputSlot
+                                : open()))
+        .collect(Collectors.toSet());
+  }
+
+  @Override
   public Set<String> tolerated() {
     Set<String> names = new HashSet<>();
     withUnwrapped().forEach(each -> names.addAll(each.byName.keySet()));

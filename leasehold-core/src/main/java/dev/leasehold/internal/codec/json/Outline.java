@@ -86,6 +86,11 @@ public interface Outline {
     return Set.of();
   }
 
+  /** Returns those of an object's retired names whose contents its code is given. */
+  default Set<String> moved() {
+    return Set.of();
+  }
+
   /** Returns the names in the {@code Retired} of a class whose own code converts it. */
   default List<String> retiredByLeaf() {
     return List.of();

@@ -28,7 +28,8 @@ final class Rehearsal {
   /** Whether a setter is seen to keep the value that it is given. */
   boolean keeps(Property property, @Nullable Object value) {
     try {
-      Object spare = spare(List.of());
+      // A factory may return what the application shares, which no setter must change.
+      Object spare = shape.creator.ownership.mayShare ? null : spare(List.of());
       if (spare == null) {
         return false;
       }
@@ -50,10 +51,10 @@ final class Rehearsal {
     }
   }
 
-  /** A builder shows no fields, and a factory may return what the application shares. */
+  /** A builder shows no fields. */
   private @Nullable Object spare(List<Property> omitted) throws IOException {
     Creator creator = shape.creator;
-    if (creator.build != null || creator.singleton != null || creator.ownership.mayShare) {
+    if (creator.build != null || creator.singleton != null) {
       return null;
     }
     @Nullable Object[] copies = creator.ownership.copiesOf(arguments);
