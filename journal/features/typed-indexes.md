@@ -21,6 +21,8 @@ If each build had its very own definition and dropped the others, a rolling depl
 
 Two builds without a declared version may have different defaults only if no value lacks the field, so either's will do. Builds of different versions that disagree keep one definition each, and the older one is dropped once no older value is left.
 
+A member may create a definition just as a user drops the index. So the settings of a user's calls are marked. The member lists the settings again afterwards, and takes its own back if a user has dropped the index and not created it again.
+
 An index of 0.12.0 says nothing, so any build replaces it, once the cluster's level is 0.13. No step of the log depends on an entry, so nothing has to happen at one place in it. **Queries go on from the old entries until the new ones are ready.** Failing them would have been exact, but would stop searches for half a minute for each ten million keys, in an upgrade that must need no stop.
 
 ## Values that await a migration

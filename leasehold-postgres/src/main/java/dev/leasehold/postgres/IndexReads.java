@@ -3,9 +3,12 @@ package dev.leasehold.postgres;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.IndexQuery;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads pages of indexes through the procedure {@code read_indexes}. */
@@ -16,7 +19,11 @@ final class IndexReads {
   private IndexReads() {}
 
   static void send(Session session, List<Ask> batch) throws SQLException {
-    List<IndexQuery> queries = batch.stream().map(ask -> ask.query).toList();
+    // Most players ask for the same few pages, and each may take long beside a report.
+    Map<List<Object>, List<Ask>> byQuery = new LinkedHashMap<>();
+    batch.forEach(ask -> byQuery.computeIfAbsent(ask.wish(), unused -> new ArrayList<>()).add(ask));
+    List<List<Ask>> groups = List.copyOf(byQuery.values());
+    List<IndexQuery> queries = groups.stream().map(alike -> alike.get(0).query).toList();
     Buffer in =
         new Buffer(
             session.call(
@@ -29,8 +36,8 @@ final class IndexReads {
                 Columns.flags(queries, IndexQuery::backwards),
                 Columns.numbers(queries, IndexQuery::limit)));
     for (int i = 0; in.isReadable(); i++) {
-      Ask ask = batch.get(i);
-      ask.answer(ask.caller, getPage(in, ask.query.limit()));
+      IndexQuery.Page page = getPage(in, queries.get(i).limit());
+      groups.get(i).forEach(ask -> ask.answer(ask.caller, page));
     }
   }
 
@@ -53,6 +60,16 @@ final class IndexReads {
     Ask(IndexQuery query, Consumer<IndexQuery.Page> caller) {
       this.query = query;
       this.caller = caller;
+    }
+
+    /** Is equal for queries that have the same answer. */
+    private List<Object> wish() {
+      return List.of(
+          query.index(),
+          ByteBuffer.wrap(query.from()),
+          ByteBuffer.wrap(query.to()),
+          query.backwards(),
+          query.limit());
     }
 
     @Override

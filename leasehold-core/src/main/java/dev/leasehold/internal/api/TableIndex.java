@@ -106,9 +106,9 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
               .formatted(index.table(), Limits.MAX_INDEXES));
     }
     // One that stands is sent again, since its answer shows that the coordinator has a copy.
-    var unused =
-        send.apply(
-            standing.isEmpty() ? Definition.toggled(firstDefinition().in(all)) : standing.get(0));
+    HistorySetting on =
+        standing.isEmpty() ? Definition.toggled(firstDefinition().in(all)) : standing.get(0);
+    var unused = send.apply(Definition.byUser(on));
     open.forget();
     long deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
     try {
@@ -170,7 +170,7 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
       List<HistorySetting> own = ownIn(ask(gate, index.table(), Store::historySettings)).toList();
       anyStood = own.stream().anyMatch(TableIndex::stands);
       for (HistorySetting each : own) {
-        var unused = send.apply(stands(each) ? Definition.toggled(each) : each);
+        var unused = send.apply(stands(each) ? Definition.byUser(Definition.toggled(each)) : each);
       }
     }
   }

@@ -45,6 +45,7 @@ public record Definition(String table, List<Field> fields, int version) {
   /** PostgreSQL cannot look up a name of over 2,700 bytes. */
   private static final int MOST_NAME_BYTES = 2600;
 
+  private static final long BY_USER = 1;
   private static final int MOST_FIELD_BYTES = 200;
   private static final Pattern NAME = Pattern.compile("[^-\\s,/*\\[\\]][^,/*\\[\\]]*");
 
@@ -147,6 +148,19 @@ public record Definition(String table, List<Field> fields, int version) {
   public static HistorySetting toggled(HistorySetting present) {
     long era = present.era() + 1;
     return new HistorySetting(present.table(), era, era, 0, HistorySetting.NOT_YET);
+  }
+
+  /**
+   * Marks a setting as a user's wish, and not a step of one definition's replacement by another.
+   */
+  public static HistorySetting byUser(HistorySetting setting) {
+    return new HistorySetting(setting.table(), setting.revision(), setting.era(), 0, BY_USER);
+  }
+
+  /** Whether a user has dropped it between two listings of a store's settings. */
+  boolean wasDropped(List<HistorySetting> before, List<HistorySetting> after) {
+    HistorySetting now = in(after);
+    return now.era() > in(before).era() && now.era() % 2 == 0 && now.sinceMillis() == BY_USER;
   }
 
   /** Returns its setting among a store's, which says that it has never existed if they lack it. */

@@ -108,6 +108,7 @@ public final class OpenIndex {
     private final Consumer<IndexQuery.Page> reply;
     private final boolean takesAny;
     private boolean hasListed;
+    private boolean isCancelled;
     private Call out = () -> {};
 
     Reading(
@@ -135,7 +136,30 @@ public final class OpenIndex {
       }
       HistorySetting present = made.target().in(settings);
       if (Definition.existingBy(present) == null) {
-        out = store.setHistory(Definition.toggled(present), newest -> ask(made));
+        // It goes on if the query is cancelled, since it may have to be taken back.
+        out = () -> isCancelled = true;
+        HistorySetting on = Definition.toggled(present);
+        Consumer<List<HistorySetting>> check = later -> created(made, on, settings, later);
+        var unused = store.setHistory(on, newest -> store.historySettings(check));
+      } else {
+        ask(made);
+      }
+    }
+
+    /** A new definition must not bring back an index that a user has dropped meanwhile. */
+    private void created(
+        Plan made, HistorySetting on, List<HistorySetting> before, List<HistorySetting> after) {
+      boolean isDropped =
+          made.target().in(after).equals(on)
+              && Plan.storedFor(wanted, before).stream()
+                  .anyMatch(each -> each.wasDropped(before, after));
+      if (isDropped) {
+        var unused = store.setHistory(Definition.byUser(Definition.toggled(on)), newest -> {});
+      }
+      if (isCancelled) {
+        return;
+      } else if (isDropped) {
+        reply.accept(IndexQuery.Page.of(State.ABSENT));
       } else {
         ask(made);
       }

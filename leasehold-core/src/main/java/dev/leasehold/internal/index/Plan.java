@@ -27,13 +27,7 @@ record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> 
    * @param olderMayRun whether builds of earlier declared versions may still use the table
    */
   static @Nullable Plan of(Definition wanted, List<HistorySetting> settings, boolean olderMayRun) {
-    List<Definition> stored =
-        settings.stream()
-            .map(Definition::existingBy)
-            .filter(Objects::nonNull)
-            .filter(each -> each.untyped().equals(wanted.untyped()))
-            .sorted(Definition.BY_KNOWLEDGE)
-            .toList();
+    List<Definition> stored = storedFor(wanted, settings);
     if (stored.isEmpty()) {
       return null;
     }
@@ -54,6 +48,16 @@ record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> 
       }
     }
     return new Plan(target, meanwhile, replaced.stream().map(each -> each.in(settings)).toList());
+  }
+
+  /** Returns the definitions that a store has for an index, the one that says most last. */
+  static List<Definition> storedFor(Definition index, List<HistorySetting> settings) {
+    return settings.stream()
+        .map(Definition::existingBy)
+        .filter(Objects::nonNull)
+        .filter(each -> each.untyped().equals(index.untyped()))
+        .sorted(Definition.BY_KNOWLEDGE)
+        .toList();
   }
 
   /** Returns a definition that serves the builds of both, which is the stored one if that does. */

@@ -137,9 +137,11 @@ class IndexEntriesTest {
     lots.index("price").create();
     String name =
         SERVER.sql("select encode(name, 'escape') from leasehold.index_settings()").get(0);
-    IndexQuery all = new IndexQuery(name, new byte[0], new byte[] {-1}, false, 1);
     List<IndexReads.Ask> batch =
-        List.of(new IndexReads.Ask(all, page -> {}), new IndexReads.Ask(all, page -> {}));
+        IntStream.of(1, 2, 1)
+            .mapToObj(limit -> new IndexQuery(name, new byte[0], new byte[] {-1}, false, limit))
+            .map(query -> new IndexReads.Ask(query, page -> {}))
+            .toList();
     try (Session session = SERVER.session();
         Connection lock = SERVER.transaction("lock leasehold.index_entries")) {
       FutureTask<Object> sending =
@@ -158,7 +160,7 @@ class IndexEntriesTest {
       sending.get();
     }
 
-    assertThat(batch).extracting(Request::isAnswered).containsExactly(true, false);
+    assertThat(batch).extracting(Request::isAnswered).containsExactly(true, false, true);
   }
 
   @Test
