@@ -25,7 +25,7 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.peer.Terms;
-import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
@@ -95,14 +95,12 @@ final class TableCalls<V> {
   }
 
   V decode(Key key, Value value, Source source) {
-    TableSchema unchecked = table.isUsable() ? null : table.schema;
-    byte[] bytes = unchecked == null ? null : value.bare().bytes();
-    if (unchecked != null && bytes != null && !unchecked.readsWithoutEntry(bytes)) {
+    if (!table.mayShow(value)) {
       throw new NotAppliedException(
           "The value of "
               + key
               + " cannot be read until this build's fields have been checked against "
-              + unchecked.key);
+              + new Key(SchemaEntry.TABLE, table.name));
     }
     return gate.calls.decode(key, value, codec, source);
   }
