@@ -13,6 +13,8 @@
 | Count the set fields of each class | A body can wipe one item and enchant another |
 | **The same place, or a like element of the same list. Failing both, all new objects of the class** | Chosen. It refuses some sound bodies of clients that leave out nulls, and none that name every field |
 
-**Tests.** `DroppedFieldsTest`, of whose ten cases eight failed before, and the three programs. `ValuesTest` expected that a field may be left out of one item of a list if another has it, and now expects the refusal.
+A later test of the connectors found that a field counted as unset if it had the default of an object whose other fields are zero. In `PutResetsFieldWithDerivedDefault` a claimed gift came back. Only a default that is proven constant counts now. Any other is taken from the decoded body. An object that lacks its type id is refused if that would change its class.
+
+**Tests.** `DroppedFieldsTest`, all of whose cases failed before, but for two that guard against needless refusals, and the programs. `ValuesTest` expected that a field may be left out of one item of a list if another has it, and now expects the refusal.
 
 **Cost.** A body that names every field costs as before. Any other takes two more passes over the value. In Protocol Buffers, setting a field to its default needs `drop-fields=true`, since the bytes are those of a client that lacks the field.

@@ -1,6 +1,7 @@
 package dev.leasehold.http;
 
 import dev.leasehold.http.Parts.Part;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -73,7 +74,7 @@ final class DroppedFields {
 
   private void check(Part part) {
     Part twin = twins.get(part);
-    Part sent = twin != null ? twin : body.inPlaceOf(part);
+    Part sent = twin != null ? twin : inPlaceOf(part);
     boolean isSurelyIt = twin != null || (sent != null && !part.isInList());
     Set<String> named = isSurelyIt ? null : namedByAllNew.get(part.kind);
     part.fields.forEach(
@@ -87,18 +88,36 @@ final class DroppedFields {
         });
   }
 
+  /** An object that lacks its type id has no layout, and its class shows only once it is read. */
+  private @Nullable Part inPlaceOf(Part part) {
+    Part sent = body.at(part.place);
+    if (sent == null
+        || sent.layout.sort != Layout.Sort.OPAQUE
+        || part.layout.sort == Layout.Sort.OPAQUE) {
+      return body.inPlaceOf(part);
+    } else if (kept.inPlaceOf(part) == null) {
+      add("the type of " + part.place);
+    }
+    return sent;
+  }
+
   private boolean isSet(Part part, String name, @Nullable Object content, @Nullable Part sent) {
     Layout.Field field = part.layout.fields.get(name);
-    if (field != null) {
-      return field.wouldLose(content);
-    } else if (!part.layout.hasUnlistedFields || part.layout.outline.tolerated().contains(name)) {
+    boolean isField =
+        field != null
+            ? field.isRead()
+            : part.layout.hasUnlistedFields && !part.layout.outline.tolerated().contains(name);
+    String constant = field == null ? null : field.constantDefault();
+    if (!isField) {
       return false;
+    } else if (constant != null) {
+      return !Objects.equals(content, Json.parse(constant.getBytes(StandardCharsets.UTF_8)));
     }
     // Nothing lists its default, but the class has filled that in where the body lacks the field.
-    Part filled = sent == null || sent.fields.containsKey(name) ? null : kept.inPlaceOf(sent);
+    Part filled = sent == null || sent.fields.containsKey(name) ? null : kept.at(sent.place);
     return filled != null && filled.fields.containsKey(name)
         ? !Objects.equals(content, filled.fields.get(name))
-        : !Json.isEmpty(content);
+        : field != null ? content != null : !Json.isEmpty(content);
   }
 
   /** An array is a row if the class makes it longer than the client has. */

@@ -2,15 +2,14 @@ package dev.leasehold.http;
 
 import dev.leasehold.internal.codec.json.EnumConstant;
 import dev.leasehold.internal.codec.json.FieldDefault;
+import dev.leasehold.internal.codec.json.FieldValues;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.codec.json.WideLeaves;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +53,13 @@ final class Layout {
       isAlwaysWritten = missing != null && !member.leftOut();
     }
 
-    /** Whether a value that left the field out would lose this content. */
-    boolean wouldLose(@Nullable Object content) {
-      if (missing == null) {
-        return false;
-      }
-      String unset = missing.initialJson();
-      return unset.equals(FieldDefault.VARIES)
-          ? content != null
-          : !Objects.equals(content, Json.parse(unset.getBytes(StandardCharsets.UTF_8)));
+    boolean isRead() {
+      return missing != null;
+    }
+
+    /** Returns the JSON that it gets if it is left out, or null unless that is always the same. */
+    @Nullable String constantDefault() {
+      return missing == null ? null : missing.constant();
     }
   }
 
@@ -72,6 +69,9 @@ final class Layout {
 
   final Outline outline;
   final Sort sort;
+
+  /** How many bits it has if it is one of {@link UnsignedNumbers}, and otherwise 0. */
+  final int unsignedBits;
 
   /** Where a one-of has its type id: among its own fields, or its holder's. Otherwise null. */
   final @Nullable String typeProperty;
@@ -91,6 +91,11 @@ final class Layout {
   private @Nullable Layout element;
 
   private Layout(Outline outline, Sort sort) {
+    this(outline, sort, 0);
+  }
+
+  private Layout(Outline outline, Sort sort, int unsignedBits) {
+    this.unsignedBits = unsignedBits;
     this.outline = outline;
     this.sort = sort;
     hasUnlistedFields = sort == Sort.OPAQUE || outline.open();
@@ -134,7 +139,11 @@ final class Layout {
     Layout layout = of(member.value(), made);
     boolean isConverted =
         !member.kind().equals(member.value().kind()) && !member.kind().equals(Outline.COMPUTED);
-    return isConverted && layout.sort.compareTo(Sort.SCALAR) <= 0 ? OPAQUE : layout;
+    if (isConverted && layout.sort.compareTo(Sort.SCALAR) <= 0) {
+      return OPAQUE;
+    }
+    int bits = UnsignedNumbers.bitsOf(FieldValues.valueClassOf(member));
+    return bits == 0 ? layout : new Layout(layout.outline, layout.sort, bits);
   }
 
   private static Sort sortOf(Outline outline) {

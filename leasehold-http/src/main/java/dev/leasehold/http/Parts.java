@@ -83,6 +83,10 @@ final class Parts {
     return part != null && part.kind.equals(other.kind) ? part : null;
   }
 
+  @Nullable Part at(String place) {
+    return byPlace.get(place);
+  }
+
   private static @Nullable Object withoutEmpty(@Nullable Object node) {
     if (node instanceof Map<?, ?> fields) {
       Map<Object, @Nullable Object> set = new HashMap<>();

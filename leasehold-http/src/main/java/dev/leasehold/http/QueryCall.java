@@ -78,7 +78,7 @@ record QueryCall<V>(Catalog.Served<V> served, Workers workers) implements Call {
       throw Fault.BAD_REQUEST.because("A query compares with numbers, strings and booleans");
     }
     Object stored =
-        WideNumbers.inward(node, place < fields.length ? layoutOf(fields[place]) : Layout.OPAQUE);
+        WideNumbers.operand(node, place < fields.length ? layoutOf(fields[place]) : Layout.OPAQUE);
     return stored instanceof Json.Numeral number
         ? new BigDecimal(number.text())
         : Objects.requireNonNull(stored);

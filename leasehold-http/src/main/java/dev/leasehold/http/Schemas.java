@@ -104,7 +104,11 @@ final class Schemas {
     return switch (layout.outline.kind()) {
       case "number" ->
           layout.outline.takes().matches("Integer|Short|Byte")
-              ? object("type", "integer", "format", "int32")
+              ? object(
+                  "type",
+                  "integer",
+                  "format",
+                  layout.unsignedBits == Integer.SIZE ? "int64" : "int32")
               : type("number");
       case "boolean" -> type("boolean");
       case "bytes" -> text("byte");

@@ -10,7 +10,6 @@ import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.FieldTrees;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutsideBytes;
-import dev.leasehold.internal.codec.OwnCodecs;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.UnknownFields;
@@ -121,7 +120,7 @@ final class ValueForm<V> {
   /** Returns a tree for stored bytes, or null unless this build can read all of them. */
   @Nullable Object showStored(byte[] bytes) {
     try {
-      Schema.Reading<V> reading = OwnCodecs.read(codec, bytes);
+      Schema.Reading<V> reading = OutsideBytes.read(codec, bytes);
       return reading.unknown() == null ? show(reading.value()) : null;
     } catch (RuntimeException unreadable) {
       return null;
@@ -138,11 +137,12 @@ final class ValueForm<V> {
       throw Fault.BAD_VALUE.because("A value must not be null. DELETE removes a key");
     }
     if (layout == null) {
-      V value = checked(fromBase64(tree));
+      byte[] bytes = fromBase64(tree);
+      V value = checked(bytes);
       boolean hasFields =
           !(value instanceof byte[])
               && Structure.of(value.getClass()).kind != Structure.Kind.SCALAR;
-      return new Received<>(value, treeOf(value), hasFields);
+      return new Received<>(value, fieldsIn(bytes), hasFields);
     }
     BodyFields fields = new BodyFields(tree, layout);
     Object stored = WideNumbers.inward(tree, layout);
@@ -168,7 +168,7 @@ final class ValueForm<V> {
   private V checked(byte[] bytes) {
     Schema.Reading<V> reading;
     try {
-      reading = OutsideBytes.read(shown, bytes);
+      reading = OutsideBytes.readFromClient(shown, bytes);
     } catch (CodecException e) {
       throw BadValues.of(e);
     }
@@ -200,11 +200,14 @@ final class ValueForm<V> {
   }
 
   /** Returns the fields that a value has, or null if its codec does not show them. */
-  @SuppressWarnings("unchecked") // A codec shows its own values.
   private @Nullable Object treeOf(V value) {
+    return fieldsIn(encode(value));
+  }
+
+  private @Nullable Object fieldsIn(byte[] bytes) {
     return layout != null
-        ? Json.parse(encode(value))
-        : shown instanceof FieldTrees<?> trees ? ((FieldTrees<V>) trees).treeOf(value) : null;
+        ? Json.parse(bytes)
+        : shown instanceof FieldTrees trees ? trees.treeOf(bytes) : null;
   }
 
   /** Says what a client's value may lose of a present one, or returns null if that is nothing. */
@@ -229,7 +232,7 @@ final class ValueForm<V> {
     return "It would lose "
         + dropped
         + (layout == null
-            ? ", since a field that is set to its default cannot be told from one that is left out"
+            ? ", since a field that is cleared cannot be told from one that is left out, unless the bytes spell out its default"
             : ", unless it names them in every object that it changes or adds");
   }
 

@@ -21,30 +21,73 @@ final class WideNumbers {
     return new Walk() {
       @Override
       Object scalar(Object node, Layout layout) {
-        return layout.sort == Layout.Sort.WIDE && node instanceof Json.Numeral number
-            ? number.text()
-            : node;
+        if (!(node instanceof Json.Numeral stored)) {
+          return node;
+        }
+        Json.Numeral number =
+            layout.unsignedBits == 0
+                ? stored
+                : UnsignedNumbers.outward(stored, layout.unsignedBits);
+        return layout.sort == Layout.Sort.WIDE ? number.text() : number;
       }
     }.through(tree, root);
   }
 
   /** Changes a client's tree into a codec's. */
   static @Nullable Object inward(@Nullable Object tree, Layout root) {
+    return inward(tree, root, true);
+  }
+
+  /** The same for what a query compares a field with, which is a number's value. */
+  static @Nullable Object operand(Object node, Layout field) {
+    return inward(node, field, false);
+  }
+
+  private static @Nullable Object inward(@Nullable Object tree, Layout root, boolean isStored) {
     return new Walk() {
       @Override
       Object scalar(Object node, Layout layout) {
-        boolean isWide = layout.sort == Layout.Sort.WIDE;
-        if (!(node instanceof String) && layout.outline.takes().equals("String")) {
-          // The codec would take its spelling, in which an id may have lost digits.
-          throw Fault.BAD_VALUE.because(place() + " must be a string");
-        } else if (node instanceof Json.Numeral number && layout.sort != Layout.Sort.FRACTION) {
-          requireExact(number.text(), isWide, this);
-        } else if (isWide && node instanceof String text) {
-          return new Json.Numeral(requireNumber(text, this));
+        Object value = valueOf(node, layout, this);
+        if (!isStored || layout.unsignedBits == 0) {
+          return value;
         }
-        return node;
+        String text = value instanceof Json.Numeral number ? number.text() : value.toString();
+        return UnsignedNumbers.inward(
+            new Json.Numeral(requireNumber(text, this)), layout.unsignedBits, this);
       }
     }.through(tree, root);
+  }
+
+  private static Object valueOf(Object node, Layout layout, Walk walk) {
+    boolean isWide = layout.sort == Layout.Sort.WIDE;
+    if (!(node instanceof String) && layout.outline.takes().equals("String")) {
+      // The codec would take its spelling, in which an id may have lost digits.
+      throw Fault.BAD_VALUE.because(walk.place() + " must be a string");
+    } else if (node instanceof Json.Numeral number && layout.sort != Layout.Sort.FRACTION) {
+      requireExact(number.text(), isWide, walk);
+    } else if (node instanceof Json.Numeral number) {
+      return asJavaPrints(number, layout.outline.takes().equals("Float"));
+    } else if (isWide && node instanceof String text) {
+      return new Json.Numeral(requireNumber(text, walk));
+    }
+    return node;
+  }
+
+  /**
+   * Languages print one double with different digits, and the codec takes only Java's. A number
+   * with digits that its type cannot hold is left for the codec to refuse.
+   */
+  private static Json.Numeral asJavaPrints(Json.Numeral number, boolean isFloat) {
+    String text = number.text();
+    double held = isFloat ? Float.parseFloat(text) : Double.parseDouble(text);
+    String printed = isFloat ? Float.toString((float) held) : Double.toString(held);
+    if (printed.equals(text) || held == 0 || Double.isInfinite(held)) {
+      return number;
+    }
+    BigDecimal sent = new BigDecimal(text).stripTrailingZeros();
+    return new BigDecimal(held).subtract(sent).abs().compareTo(sent.ulp()) < 0
+        ? new Json.Numeral(printed)
+        : number;
   }
 
   private static String requireNumber(String text, Walk walk) {

@@ -10,6 +10,7 @@ import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.Table;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,10 +33,14 @@ class DeployTest {
 
   static final class Old {
     record Hero(long gold) {}
+
+    record Order(String item) {}
   }
 
   static final class New {
     record Hero(long gold, int fame) {}
+
+    record Order(String item, int count) {}
   }
 
   @AutoClose final Game game = new Game();
@@ -105,6 +110,38 @@ class DeployTest {
     String body = "{'keys':[{'table':'gold','key':'a'}],'argument':{'coins':100}}";
     client.send("POST", "procedures/earn/1", body, KEY, newKey()).is(409, "wrong-version");
     client.send("POST", "procedures/earn/1", body, KEY, newKey(), VERSION, "1").is(200);
+  }
+
+  private <A> Client shop(Class<A> order, String secret) {
+    Command<Long, A, Void> buy =
+        new Command<>(
+            "buy",
+            1,
+            Codecs.json(order),
+            Codecs.none(),
+            (cell, unused) -> {
+              cell.set(1L);
+              return null;
+            });
+    Leasehold member = game.cluster.member(builder -> builder.register(buy));
+    member.table("gold", Codecs.int64());
+    return serve(member, secret);
+  }
+
+  @Test
+  void anArgumentOfALaterBuildIsLeftOutOfHistoryAndStopsNoCall() {
+    game.gold.history().keepFor(Duration.ofDays(1));
+    String secret = game.tokens.add("shop", "run:buy:gold", "history:gold");
+    Client viaOld = shop(Old.Order.class, secret);
+    shop(New.Order.class, secret)
+        .run(newKey(), "buy", "{'item':'a','count':3}", "gold/ada")
+        .is(200);
+
+    assertThat(viaOld.history("gold/ada").is(200).text())
+        .contains("'buy'")
+        .doesNotContain("argument");
+    viaOld.run(newKey(), "buy", "{'item':'a'}", "gold/bo").is(200);
+    assertThat(viaOld.history("gold/bo").text()).contains("'argument':{'item':'a'}");
   }
 
   @Test

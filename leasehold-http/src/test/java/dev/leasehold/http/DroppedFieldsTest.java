@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -18,6 +20,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.google.protobuf.Any;
 import com.google.protobuf.Api;
+import com.google.protobuf.DescriptorProtos.MessageOptions;
 import com.google.protobuf.Message;
 import com.google.protobuf.Mixin;
 import com.google.protobuf.Option;
@@ -27,6 +30,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.protobuf.ProtobufCodec;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -144,6 +148,38 @@ class DroppedFieldsTest {
     takes("{'hand':" + axe + "}", "{'hand':{'name':'ax','gems':0},'back':{'name':'bow'}}");
   }
 
+  record Hero(int level, Boolean giftWaiting) {
+    Hero {
+      giftWaiting = giftWaiting == null ? level >= 30 : giftWaiting;
+    }
+  }
+
+  @Test
+  void aDefaultMayDependOnAnotherField() {
+    game.member.table("it", Codecs.json(Hero.class));
+    refuses("{'level':50,'giftWaiting':false}", "{'level':51}", "$.giftWaiting");
+    takes("{'level':50,'giftWaiting':true}", "{'level':51}");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Stick.class)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Stick.class, name = "stick"),
+    @JsonSubTypes.Type(value = Wand.class, name = "wand")
+  })
+  interface Gear {}
+
+  record Stick(String name, int gems) implements Gear {}
+
+  record Wand(String name) implements Gear {}
+
+  @Test
+  void anObjectWithNoTypeIdKeepsItsClassAndItsFields() {
+    game.member.table("it", Codecs.json(Gear.class));
+    refuses("{'@type':'wand','name':'a'}", "{'name':'a'}", "the type of $");
+    refuses("{'@type':'stick','name':'a','gems':7}", "{'name':'a'}", "$.gems");
+    takes("{'@type':'stick','name':'a','gems':7}", "{'name':'b','gems':7}");
+  }
+
   @Test
   void aRowThatIsCutShortIsRefused() {
     game.member.table("it", Codecs.json(Row.class));
@@ -181,6 +217,24 @@ class DroppedFieldsTest {
     refuses(packed.apply(whole), packed.apply(part), "root");
     takes(listed.apply(whole), listed.apply(whole.toBuilder().setRoot("s").build()));
     takes(listed.apply(part), listed.apply(whole));
+  }
+
+  @Test
+  void aMessageThatSpellsOutADefaultClearsItsField() {
+    game.member.table("it", ProtobufCodec.of(Api.getDefaultInstance()));
+    // Its one mixin has the name "a", and the root "r" or "".
+    takes(
+        sent(HexFormat.of().parseHex("32060a0161120172")),
+        sent(HexFormat.of().parseHex("32050a01611200")));
+    assertThat(client.get("it/a").text()).isEqualTo(sent(HexFormat.of().parseHex("32030a0161")));
+  }
+
+  @Test
+  void aReservedFieldIsRefused() {
+    // The number 4 of this message is reserved.
+    game.member.table("it", ProtobufCodec.of(MessageOptions.getDefaultInstance()));
+    assertThat(client.put("it/a", sent(new byte[] {0x20, 50})).is(400, "bad-value").text())
+        .contains("[4]");
   }
 
   @Test

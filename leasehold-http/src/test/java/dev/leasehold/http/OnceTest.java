@@ -44,6 +44,31 @@ class OnceTest {
     return hex.substring(0, 8) + "-" + hex.substring(8) + "-7abc-8def-0123456789ab";
   }
 
+  record Order(long price, UUID receipt) {
+    Order {
+      receipt = receipt == null ? UUID.randomUUID() : receipt;
+    }
+  }
+
+  @Test
+  void aRetryIsTheSameRequestThoughADefaultOfItsArgumentVaries() {
+    Command<Long, Order, String> buy =
+        new Command<>(
+            "buy",
+            1,
+            Codecs.json(Order.class),
+            Codecs.string(),
+            (cell, order) -> "" + order.receipt);
+    Leasehold member = game.cluster.member(builder -> builder.register(buy));
+    member.table("gold", Codecs.int64());
+    int port = game.serve(member, LeaseholdHttp.Builder::start).port();
+    Client shop = new Client(port, game.tokens.add("shop", "run:buy:gold"));
+    String key = newKey();
+    String first = shop.run(key, "buy", "{'price':30}", "gold/a").is(200).text();
+    assertThat(shop.run(key, "buy", "{'price':'30'}", "gold/a").is(200).text()).isEqualTo(first);
+    shop.run(key, "buy", "{'price':31}", "gold/a").is(422, "idempotency-key-reused");
+  }
+
   @Test
   void aRetryThatCannotBeComparedIsNotCalledUnrun() {
     Exception failure = new UnverifiedRetryException(RequestId.of("a", Instant.now()), "erased");

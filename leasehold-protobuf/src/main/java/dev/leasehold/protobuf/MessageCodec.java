@@ -12,6 +12,7 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.FieldTrees;
 import dev.leasehold.internal.codec.NumberedFields;
+import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.UnknownFields;
@@ -29,7 +30,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One type of message in its binary form. */
-final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields, FieldTrees<M> {
+final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields, FieldTrees {
   private final M prototype;
   private final Parser<M> parser;
   private final Parser<M> parserOfKnown;
@@ -89,8 +90,12 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
   }
 
   @Override
-  public Object treeOf(M value) {
-    return new MessageTrees(packed).of(value);
+  public Object treeOf(byte[] bytes) {
+    try {
+      return new MessageTrees(packed).of(type(), UnknownFieldSet.parseFrom(bytes));
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
   }
 
   Descriptor type() {
@@ -232,10 +237,15 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
 
   @SuppressWarnings("unchecked") // A builder makes messages of its own type.
   private Reading<M> withUnknown(byte[] bytes) {
-    M message = (M) UnknownNumbers.screened(parse(parser, bytes));
+    // What is stored in a reserved field has been given up, but a client still means it.
+    boolean isOfClient = OutsideBytes.areOfClient();
+    M message =
+        isOfClient ? parse(parser, bytes) : (M) UnknownNumbers.screened(parse(parser, bytes));
     try {
       List<FieldDescriptor> unset =
           StoredFields.requireGivenBack(message.getDescriptorForType(), bytes, write(message));
+      // A client's library may spell out any default, and means no presence by that.
+      unset.removeIf(field -> isOfClient && !field.isMapField());
       return new Reading<>(message, UnknownNumbers.in(message, unset));
     } catch (IOException e) {
       throw unreadable(e);

@@ -1,19 +1,24 @@
 package dev.leasehold.protobuf;
 
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
-import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.internal.codec.FieldTrees;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows a message's set fields as {@link FieldTrees} does.
+ * Shows the fields that a message's bytes name, as {@link FieldTrees} does.
  *
  * @param packed the types that an {@code Any} may hold
  */
@@ -27,32 +32,62 @@ record MessageTrees(@Nullable PackedTypes packed) {
           "google/protobuf/timestamp.proto",
           "google/protobuf/wrappers.proto");
 
-  Object of(Object value) {
-    if (value instanceof List<?> elements) {
-      return new ArrayList<>(elements.stream().map(this::of).toList());
-    }
-    return value instanceof Message message
-            && !SETTLED.contains(message.getDescriptorForType().getFile().getName())
-        ? fieldsOf(message)
-        : Optional.of(value);
-  }
+  private static final Set<Object> DEFAULTS = Set.of(0, 0L, ByteString.EMPTY);
 
-  private Object fieldsOf(Message message) {
-    Descriptor type = message.getDescriptorForType();
-    List<Message> inside = new ArrayList<>();
-    if (packed != null && PackedTypes.isAny(type) && packed.open(message, inside)) {
-      return of(inside.get(0));
+  Object of(Descriptor type, UnknownFieldSet wire) throws IOException {
+    if (SETTLED.contains(type.getFile().getName())) {
+      return Optional.of(wire);
+    }
+    Descriptor inside =
+        packed != null && PackedTypes.isAny(type)
+            ? packed.typeAt(joined(wire, Any.TYPE_URL_FIELD_NUMBER).toStringUtf8())
+            : null;
+    if (inside != null) {
+      return of(inside, UnknownFieldSet.parseFrom(joined(wire, Any.VALUE_FIELD_NUMBER)));
     }
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put(FieldTrees.TYPE, type.getFullName());
-    message
-        .getAllFields()
-        .forEach(
-            (field, value) -> {
-              // To set one of several is to clear the others, so they count as one field.
-              OneofDescriptor choice = field.getRealContainingOneof();
-              fields.put(choice == null ? field.getName() : choice.getName(), of(value));
-            });
+    for (FieldDescriptor field : type.getFields()) {
+      if (wire.hasField(field.getNumber()) || type.getOptions().getMapEntry()) {
+        // To set one of several is to clear the others, so they count as one field.
+        OneofDescriptor choice = field.getRealContainingOneof();
+        fields.put(choice == null ? field.getName() : choice.getName(), contentOf(field, wire));
+      }
+    }
     return fields;
+  }
+
+  private Object contentOf(FieldDescriptor field, UnknownFieldSet wire) throws IOException {
+    UnknownFieldSet.Field sent = wire.getField(field.getNumber());
+    if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+      List<?> values =
+          Stream.of(
+                  sent.getVarintList(),
+                  sent.getFixed32List(),
+                  sent.getFixed64List(),
+                  sent.getLengthDelimitedList())
+              .flatMap(List::stream)
+              .toList();
+      boolean isUnset = !field.hasPresence() && !field.isRepeated() && DEFAULTS.containsAll(values);
+      return isUnset ? "" : Optional.of(values);
+    }
+    List<UnknownFieldSet> messages = new ArrayList<>(sent.getGroupList());
+    for (ByteString each : sent.getLengthDelimitedList()) {
+      messages.add(UnknownFieldSet.parseFrom(each));
+    }
+    if (!field.isRepeated()) {
+      UnknownFieldSet.Builder merged = UnknownFieldSet.newBuilder();
+      messages.forEach(merged::mergeFrom);
+      return of(field.getMessageType(), merged.build());
+    }
+    List<Object> elements = new ArrayList<>();
+    for (UnknownFieldSet each : messages) {
+      elements.add(of(field.getMessageType(), each));
+    }
+    return elements;
+  }
+
+  private static ByteString joined(UnknownFieldSet wire, int number) {
+    return ByteString.copyFrom(wire.getField(number).getLengthDelimitedList());
   }
 }

@@ -27,6 +27,12 @@ final class PackedTypes {
     return type.getFullName().equals("google.protobuf.Any");
   }
 
+  /** Returns the listed type that an {@code Any} names by this URL, or null. */
+  @Nullable Descriptor typeAt(String url) {
+    MessageCodec<?> codec = byName.get(url.substring(url.lastIndexOf('/') + 1));
+    return codec == null ? null : codec.type();
+  }
+
   void addEncodingsTo(Map<String, String> byPath) {
     byName.values().forEach(codec -> byPath.putAll(FieldEncodings.ofNamed(codec.type())));
   }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.OwnCodecs;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.ShownArguments;
 import dev.leasehold.internal.codec.Source;
@@ -55,7 +56,14 @@ record PastSource(
         new ShownArguments.Reader() {
           @Override
           public <A> @Nullable A read(Codec<A> codec) {
-            return PastSource.this.read(codec, Value.of(argument.bytes()));
+            return schemas.read(
+                codec,
+                Value.of(argument.bytes()),
+                (with, unknown) -> {
+                  if (!OwnCodecs.take(unknown)) {
+                    missed(with, unknown);
+                  }
+                });
           }
         });
   }

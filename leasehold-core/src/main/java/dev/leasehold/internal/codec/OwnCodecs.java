@@ -45,7 +45,7 @@ public final class OwnCodecs {
   }
 
   /** Hands unknown fields to the {@link #read} under way, and returns whether there is one. */
-  static boolean take(UnknownFields unknown) {
+  public static boolean take(UnknownFields unknown) {
     List<UnknownFields> found = FOUND.get();
     return found != null && found.add(unknown);
   }

@@ -42,7 +42,7 @@ final class Packing {
   }
 
   /** Returns the one field of the value class that the compiler has replaced with its content. */
-  private static @Nullable Field wrappedBy(Field field) {
+  static @Nullable Field wrappedBy(Field field) {
     Declaration property = KotlinMetadata.of(field);
     String name = property == null ? null : property.className();
     if (name == null || name.equals(field.getType().getName())) {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.Snapshots.Change;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
@@ -154,9 +155,12 @@ final class Settling {
     }
     try {
       Object value = in.snapshots().restore(snapshots[property.index]);
+      // A client gets past no limit of the class's. Its setter gets a second try, since that may
+      // depend on a field that came later.
+      boolean mayAssign = !OutsideBytes.areOfClient();
       if (in.isInDoubt(value)) {
         return false;
-      } else if (property.field != null) {
+      } else if (property.field != null && mayAssign) {
         property.field.set(made, KeptCollections.sortedLike(property.valueIn(made), value));
       } else if (property.setter != null && shape.creator.build == null) {
         property.setter.set(made, value);
