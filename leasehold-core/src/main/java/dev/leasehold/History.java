@@ -147,7 +147,10 @@ public interface History<V> {
     /** Returns its id. */
     Id id();
 
-    /** Returns when it ran, by its owner's clock as checked against the coordinator's. */
+    /**
+     * Returns when it ran, by its owner's clock as checked against the coordinator's. If the value
+     * before it expired while it was under way, this is that moment.
+     */
     Instant time();
 
     /** Returns which call made it. */

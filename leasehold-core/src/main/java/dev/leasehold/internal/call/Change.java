@@ -55,7 +55,15 @@ public record Change(
     Value none = Value.ABSENT;
     Ask.Swap swap =
         new Ask.Swap(
-            stamp, 0, false, Receipt.Outcome.REFUSED, none, none, Cause.UPDATE, List.of(intent));
+            stamp,
+            0,
+            false,
+            Receipt.Outcome.REFUSED,
+            none,
+            none,
+            Cause.UPDATE,
+            List.of(intent),
+            false);
     return new Change(
         List.of(key),
         Codecs.bytes(),
@@ -141,7 +149,8 @@ public record Change(
           swap.value(),
           swap.result(),
           swap.cause(),
-          swap.intents());
+          swap.intents(),
+          swap.foundAlive());
     } else if (ask instanceof Ask.Restore restore) {
       return new Ask.Restore(other, restore.version(), restore.value(), restore.state());
     } else if (ask instanceof Ask.Erase) {

@@ -11,6 +11,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,9 @@ final class LocalRun {
 
   /** How long the code took when it last ran. */
   private long ranNanos;
+
+  /** Whether its value expires, and had yet to when that run began. */
+  private boolean foundAlive;
 
   /** The results of the attempts that may have landed. */
   private List<Value> sentInDoubt = List.of();
@@ -107,6 +111,7 @@ final class LocalRun {
     Value value = turn.value();
     long beganNanos = router.context.now();
     Clock clock = router.context.env.clock();
+    noteWhetherAlive(value);
     if (write.watch != null) {
       write.watch.enter(Phase.FUNCTION, beganNanos);
     }
@@ -125,6 +130,7 @@ final class LocalRun {
   SideThread.Run setAside(ReservedTurn turn, Runnable then) {
     Value value = turn.value();
     write.await(Step.COMPUTING);
+    noteWhetherAlive(value);
     long beganNanos = router.context.now();
     Clock now = router.context.env.clock().stopped();
     afterAttempt = then;
@@ -170,6 +176,10 @@ final class LocalRun {
     }
   }
 
+  private void noteWhetherAlive(Value value) {
+    foundAlive = value.expires() && !value.isDue(router.context.env.clock());
+  }
+
   private Effect effectOn(Value value, Clock clock) {
     Change change = write.change();
     return change.logic() == null
@@ -196,7 +206,8 @@ final class LocalRun {
             after,
             effect.result(),
             change.cause(),
-            effect.intents());
+            effect.intents(),
+            foundAlive && router.host.keys.clusterLevel.has(Level.V0_13));
     cause = effect.cause();
     router.send(write, turn.owner, false);
     if (write.step() == Step.SENT) {

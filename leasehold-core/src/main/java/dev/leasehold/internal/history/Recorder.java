@@ -4,10 +4,12 @@ import dev.leasehold.History;
 import dev.leasehold.History.ArgumentStatus;
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.schema.Legend;
 import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Value;
@@ -62,6 +64,25 @@ public final class Recorder {
   }
 
   /**
+   * Returns the time of a write's records, given the expiry of a value that it ran on. That is now,
+   * unless the value's time has run out while the write was under way. The write may then have seen
+   * the value, and a later time would show the key as absent in between.
+   *
+   * @param foundAlive whether its function, in another process, is known to have seen the value
+   */
+  public long timeOf(long expiresMillis, long arrivedNanos, boolean foundAlive) {
+    Clock clock = context.env.clock();
+    long nowMillis = clock.historyMillis();
+    if (expiresMillis >= nowMillis) {
+      return nowMillis;
+    }
+    long hereMillis = (clock.nanos() - arrivedNanos) / Timing.MILLISECOND_NANOS + 1;
+    return foundAlive || expiresMillis >= clock.expiryMillis() - hereMillis
+        ? expiresMillis
+        : nowMillis;
+  }
+
+  /**
    * Records what a write did to one of its keys, and returns about how many bytes that took.
    *
    * @param all those of all its keys, in its caller's order
@@ -74,23 +95,27 @@ public final class Recorder {
       boolean ranTimer,
       List<Intent> intents,
       Value before,
-      Value after) {
+      Value after,
+      long timeMillis) {
     if (receipt.effect() != Receipt.Outcome.APPLIED || cause.kind() == History.Kind.EXPIRE) {
       // A write that is refused still removes a value that is due.
       boolean expired = before.bytes() != null && after.bytes() == null;
-      return expired ? add(open, Cause.EXPIRE, null, List.of(), false, before, after) : 0;
+      return expired
+          ? add(open, Cause.EXPIRE, null, List.of(), false, before, after, timeMillis)
+          : 0;
     } else if (cause.kind() == History.Kind.ERASE) {
-      return add(open, cause, receipt.id(), List.of(), false, Value.ABSENT, after);
+      return add(open, cause, receipt.id(), List.of(), false, Value.ABSENT, after, timeMillis);
     }
     boolean usedTimers = ranTimer || usesTimers(intents, all.indexOf(open));
     List<Partner> partners =
         cause.procedure().name().equals(IMPORT) ? List.of() : partners(open, all);
-    return add(open, cause, receipt.id(), partners, usedTimers, before, after);
+    return add(open, cause, receipt.id(), partners, usedTimers, before, after, timeMillis);
   }
 
   /** As {@link #record}, for the end of a timer that has left the key with this value. */
-  public long recordTimersEnd(OpenRecords open, Cause cause, RequestId request, Value value) {
-    return add(open, cause, request, List.of(), true, value, value);
+  public long recordTimersEnd(
+      OpenRecords open, Cause cause, RequestId request, Value value, long timeMillis) {
+    return add(open, cause, request, List.of(), true, value, value, timeMillis);
   }
 
   /** Whether a write sends a command from one of its keys, or sets or cancels a timer of it. */
@@ -120,8 +145,8 @@ public final class Recorder {
       List<Partner> partners,
       boolean usedTimers,
       Value before,
-      Value after) {
-    long timeMillis = context.env.clock().historyMillis();
+      Value after,
+      long timeMillis) {
     long bytes = 0;
     if (!open.lacksChange) {
       open.changes = open.changes != null ? open.changes : new ChangeBody(after.size());

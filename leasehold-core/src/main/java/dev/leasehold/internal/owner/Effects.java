@@ -42,7 +42,8 @@ final class Effects {
    *
    * @param filed the stamp under which its receipt is kept; null if it leaves none
    */
-  long apply(Forward call, List<Draft> drafts, Effect ran, @Nullable Stamp filed) {
+  long apply(
+      Forward call, long arrivedNanos, List<Draft> drafts, Effect ran, @Nullable Stamp filed) {
     Ask.Write write = (Ask.Write) call.ask();
     Effect effect = TimerEnds.keepingRefused(call.key(), write, ran);
     Stamp stamp = write.stamp();
@@ -55,7 +56,7 @@ final class Effects {
       }
     }
     Receipt receipt = stamp.receipt(effect.outcome(), Receipts.keptResult(write, effect.result()));
-    long historyBytes = addToHistory(write, drafts, effect, receipt);
+    long historyBytes = addToHistory(write, arrivedNanos, drafts, effect, receipt);
     if (ran.outcome() == Receipt.Outcome.REFUSED && !ran.intents().isEmpty()) {
       // It changes a timer alone. The value stays, but the request takes effect.
       receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
@@ -79,13 +80,18 @@ final class Effects {
   }
 
   /** Records a write whose values the drafts do not have yet, and returns the records' size. */
-  private long addToHistory(Ask.Write write, List<Draft> drafts, Effect effect, Receipt receipt) {
+  private long addToHistory(
+      Ask.Write write, long arrivedNanos, List<Draft> drafts, Effect effect, Receipt receipt) {
     long bytes = 0;
     List<OpenRecords> all = null;
+    long timeMillis = 0;
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (recorder.wants(draft.records)) {
-        all = all != null ? all : drafts.stream().map(each -> each.records).toList();
+        if (all == null) {
+          all = drafts.stream().map(each -> each.records).toList();
+          timeMillis = timeOf(write, arrivedNanos, drafts);
+        }
         bytes +=
             recorder.record(
                 draft.records,
@@ -95,14 +101,27 @@ final class Effects {
                 write.stamp().timer() != null,
                 effect.intents(),
                 draft.value,
-                effect.values().get(i));
+                effect.values().get(i),
+                timeMillis);
         Cause end = TimerEnds.causeOf(write.stamp().timer(), effect);
         if (end != null) {
           bytes +=
-              recorder.recordTimersEnd(draft.records, end, receipt.id(), effect.values().get(i));
+              recorder.recordTimersEnd(
+                  draft.records, end, receipt.id(), effect.values().get(i), timeMillis);
         }
       }
     }
     return bytes;
+  }
+
+  /** All keys of a transaction get one time. */
+  private long timeOf(Ask.Write write, long arrivedNanos, List<Draft> drafts) {
+    boolean foundAlive = write instanceof Ask.Swap swap && swap.foundAlive();
+    long millis = Long.MAX_VALUE;
+    for (int i = 0; i < drafts.size(); i++) {
+      long expiresMillis = drafts.get(i).value.expiresMillis();
+      millis = Math.min(millis, recorder.timeOf(expiresMillis, arrivedNanos, foundAlive));
+    }
+    return millis;
   }
 }

@@ -380,7 +380,7 @@ final class Writer {
         !job.leavesReceipt()
             ? null
             : stamp.isFromRecord() ? repeats.makeRoom(job, stamp, drafts) : stamp;
-    long addedBytes = effects.apply(job.forward, drafts, effect, filed);
+    long addedBytes = effects.apply(job.forward, job.arrivedNanos, drafts, effect, filed);
     if (state != null) {
       state.overwritten();
     }

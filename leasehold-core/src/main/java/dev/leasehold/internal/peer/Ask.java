@@ -130,6 +130,8 @@ public sealed interface Ask {
    * @param after the key's newest write must be this one, or the swap conflicts; 0 for any
    * @param endsReservation whether it is the last that the caller computed from one reservation
    * @param value the new value if the outcome is applied; otherwise what {@link #unapplied} returns
+   * @param foundAlive whether the function was shown a value whose time to live had yet to run out.
+   *     An owner of release 0.12.0 must not be told so
    */
   record Swap(
       Stamp stamp,
@@ -139,7 +141,8 @@ public sealed interface Ask {
       Value value,
       Value result,
       Cause cause,
-      List<Intent> intents)
+      List<Intent> intents,
+      boolean foundAlive)
       implements Write {
     static final int KIND = 65;
 
@@ -151,7 +154,10 @@ public sealed interface Ask {
 
     private static final Value NO_RECEIPT = Value.of(new byte[0]);
 
-    /** One with no intents. */
+    private static final int ENDS_RESERVATION = 1;
+    private static final int FOUND_ALIVE = 2;
+
+    /** One that no function has computed, and that has no intents. */
     public Swap(
         Stamp stamp,
         long after,
@@ -160,7 +166,7 @@ public sealed interface Ask {
         Value value,
         Value result,
         Cause cause) {
-      this(stamp, after, endsReservation, outcome, value, result, cause, List.of());
+      this(stamp, after, endsReservation, outcome, value, result, cause, List.of(), false);
     }
 
     /**
@@ -203,7 +209,8 @@ public sealed interface Ask {
               : stamp.timer() != null && stamp.timer().sender() != null;
       int kind = !intents.isEmpty() ? INTENTS_KIND : caused ? CAUSED_KIND : KIND;
       Stamp.put(out.writeByte(kind), stamp);
-      out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
+      int flags = (endsReservation ? ENDS_RESERVATION : 0) | (foundAlive ? FOUND_ALIVE : 0);
+      out.writeLong(after).writeByte(flags).writeByte(outcome.ordinal());
       Value.put(out, value);
       out.writeBoolean(result == value);
       if (result != value) {
@@ -220,13 +227,22 @@ public sealed interface Ask {
     private static Swap get(Buffer in, int kind) {
       Stamp stamp = Stamp.get(in);
       long after = in.readLong();
-      boolean endsReservation = in.readBoolean();
+      int flags = in.readUnsignedByte();
       Receipt.Outcome outcome = Encodings.getOutcome(in);
       Value value = Value.get(in);
       Value result = in.readBoolean() ? value : Value.get(in);
       Cause cause = kind != KIND ? Cause.get(in) : implied(value, result);
       List<Intent> intents = kind == INTENTS_KIND ? Wire.getList(in, Intent::get) : List.of();
-      return new Swap(stamp, after, endsReservation, outcome, value, result, cause, intents);
+      return new Swap(
+          stamp,
+          after,
+          (flags & ENDS_RESERVATION) != 0,
+          outcome,
+          value,
+          result,
+          cause,
+          intents,
+          (flags & FOUND_ALIVE) != 0);
     }
   }
 

@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the samples of docs/timers.md and docs/history.md, as the pages have them. */
-class TimersAndHistoryManualTest {
+/** Runs the samples of docs/timers.md, docs/history.md and docs/feed.md, as the pages have them. */
+class FeatureSamplesTest {
   private static final String AUCTIONS =
       """
       import dev.leasehold.*;
@@ -88,23 +88,77 @@ class TimersAndHistoryManualTest {
       }
       """;
 
+  private static final String SHOP =
+      """
+      import dev.leasehold.*;
+      import dev.leasehold.testkit.*;
+      import java.util.*;
+      import java.util.concurrent.*;
+
+      public class Shop {
+        record Purchase(String item, long price) {}
+
+        record Player(long gold) {
+          Player spend(long price) {
+            return new Player(gold - price);
+          }
+        }
+
+        interface Billing {
+          void record(String id, String buyer, Purchase purchase);
+        }
+
+        %s
+
+        public static void main(String[] args) throws Exception {
+          try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+            Leasehold game = cluster.member();
+            Command<Player, String, Void> buy =
+                new Command<>("buy", 1, Codecs.string(), Codecs.none(), (player, item) -> {
+                  buy(player, item, 5);
+                  return null;
+                });
+            for (String name : List.of("player", "guild")) {
+              Table<Player> table = game.table(name, Codecs.json(Player.class));
+              table.put("ada", new Player(9));
+              table.apply("ada", buy, "sword");
+            }
+
+            Set<String> billed = new ConcurrentSkipListSet<>();
+            startBilling(game, (id, buyer, purchase) -> billed.add(buyer + " " + purchase.item()));
+            for (int i = 0; i < 3000 && billed.size() < 2; i++) Thread.sleep(10);
+            System.out.println("> " + billed);
+          }
+        }
+      }
+      """;
+
   @TempDir Path folder;
 
   @Test
   void anAuctionLosesNoItem() throws Exception {
-    assertThat(linesOf(AUCTIONS, "timers.md"))
+    assertThat(linesOf(AUCTIONS, samplesOf("timers.md")))
         .containsExactly("This lot is on sale already", "[sword]", "ring true");
   }
 
   @Test
   void aPlayerIsLookedUpAndPutBackThoughAnOldValueCannotBeRead() throws Exception {
-    assertThat(linesOf(SUPPORT, "history.md"))
+    assertThat(linesOf(SUPPORT, samplesOf("history.md")))
         .containsExactly("Player[gold=5] true Player[gold=5]");
   }
 
-  private List<String> linesOf(String frame, String page) throws IOException, InterruptedException {
-    List<String> samples =
-        groups("(?s)```java\n(.*?)```", Files.readString(Path.of("../docs", page)));
+  @Test
+  void billingTellsTwoTablesKeysApart() throws Exception {
+    assertThat(linesOf(SHOP, samplesOf("feed.md").subList(0, 1)))
+        .containsExactly("[guild/ada sword, player/ada sword]");
+  }
+
+  private static List<String> samplesOf(String page) throws IOException {
+    return groups("(?s)```java\n(.*?)```", Files.readString(Path.of("../docs", page)));
+  }
+
+  private List<String> linesOf(String frame, List<String> samples)
+      throws IOException, InterruptedException {
     Path source =
         Files.writeString(
             folder.resolve("Program.java"), frame.formatted(String.join("\n", samples)));

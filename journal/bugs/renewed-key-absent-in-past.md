@@ -1,0 +1,14 @@
+# History showed a renewed key as absent
+
+**Found by** a model-run test of the core: `PastShowsRenewedKeyAbsent`.
+
+**How it showed.** An `update` renewed a session in its last moment. `History.at` said that the key was absent for some milliseconds, and a restore to that moment deleted it.
+
+**Cause.** A record was dated when its write had ended, which was after the old value's expiry. A command that ran at the owner had the same gap.
+
+**Fix.** If the old value's time ran out while the write was under way, the record has that very moment. That is true whether or not the function saw the value. The owner knows when a procedure arrived, and a lambda's result says whether it found its value alive.
+Going by the start of the key's reservation would have needed no new bit, but a later reservation replaces that time.
+
+**Test.** `PastExpiryTest.aKeyThatWasRenewedInItsLastMomentWasNeverAbsent`.
+
+**Cost.** One more reading of the clock for a lambda on a value that expires. The bit is sent from the cluster's level 0.13 on.
