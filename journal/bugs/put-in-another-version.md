@@ -16,4 +16,4 @@
 
 **Tests.** Two cases in `DeployTest`, which failed before, and the program.
 
-**Cost.** A `PUT` that has neither the header nor an `ETag` reads the note first, and so needs that key's owner or shard too. After a rollback such a `PUT` is refused until its client sends `Leasehold-Version: 0`. A member of 0.12.0 makes no such check.
+**Cost.** A `PUT` that has neither the header nor an `ETag` reads the note first, and so needs that key's owner or shard too. After a rollback such a `PUT` is refused until its client sends `Leasehold-Version: 0`. A member of 0.12.0 makes no such check, so the note and the demand for the header begin once the cluster has the level of 0.13.

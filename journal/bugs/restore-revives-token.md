@@ -16,4 +16,4 @@
 
 **Tests.** Two cases in `TokensCommandTest`, and the programs, which no longer pass on a mere mention of tokens.
 
-**Cost.** One read of the store in each member after a change of the tokens. A cluster that was restored or repaired under an earlier release needs one `tokens confirm` in its upgrade.
+**Cost.** One read of the store in each member after a change of the tokens. A cluster that was restored or repaired under an earlier release needs one `tokens confirm` in its upgrade. Until the cluster has the level of 0.13, its tokens work and members log a warning.

@@ -5,6 +5,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Procedure;
 import dev.leasehold.Ranking;
 import dev.leasehold.Table;
+import dev.leasehold.internal.access.TokenTable;
 import dev.leasehold.internal.value.TableNames;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Catalog {
   }
 
   final Leasehold member;
+  final TokenTable tokens;
   final List<Offered<?, ?>> procedures;
   final DeclaredVersions versions;
 
@@ -38,7 +40,11 @@ final class Catalog {
   private final Map<String, Table<?>> views;
   private final Map<String, Served<?>> tables = new ConcurrentHashMap<>();
 
-  Catalog(Leasehold member, Map<String, Table<?>> views, Collection<HttpRanking> served) {
+  Catalog(
+      Leasehold member,
+      TokenTable tokens,
+      Map<String, Table<?>> views,
+      Collection<HttpRanking> served) {
     rankings =
         served.stream()
             .collect(
@@ -46,8 +52,9 @@ final class Catalog {
                     each -> each.table().name(),
                     Collectors.toMap(HttpRanking::name, HttpRanking::ranking)));
     this.member = member;
+    this.tokens = tokens;
     this.views = views;
-    versions = new DeclaredVersions(member);
+    versions = new DeclaredVersions(member, tokens::isUpgraded);
     procedures = member.procedures().stream().<Offered<?, ?>>map(Offered::of).toList();
     tableNames().forEach(this::table);
   }

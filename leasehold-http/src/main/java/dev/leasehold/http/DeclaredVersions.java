@@ -6,6 +6,7 @@ import dev.leasehold.Leasehold;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a body from being taken in another declared version than its client means. A member shows
@@ -21,9 +22,13 @@ final class DeclaredVersions {
   /** The latest version that clients have been shown, by the table's name. */
   private final AsyncTable<Long> shown;
 
+  /** Until it is, members of 0.12.0 take any body, and clients have had no header to send. */
+  private final BooleanSupplier isUpgraded;
+
   private final Set<String> noted = ConcurrentHashMap.newKeySet();
 
-  DeclaredVersions(Leasehold member) {
+  DeclaredVersions(Leasehold member, BooleanSupplier isUpgraded) {
+    this.isUpgraded = isUpgraded;
     shown = member.table("leasehold.http-versions", Codecs.int64()).async();
   }
 
@@ -38,7 +43,14 @@ final class DeclaredVersions {
     return named != null;
   }
 
-  static Problem unnamed(ValueForm<?> form) {
+  /** Throws if a procedure's argument may be of another version than this build's. */
+  void requireOfArgument(Request request, ValueForm<?> form) {
+    if (!isNamed(request, form) && form.isVersioned() && isUpgraded.getAsBoolean()) {
+      throw unnamed(form);
+    }
+  }
+
+  private static Problem unnamed(ValueForm<?> form) {
     return Fault.WRONG_VERSION.because(
         ("The class has declared versions, so send the body's as the header %s, which every read"
                 + " answers with. This member's build has version %s")
@@ -51,7 +63,7 @@ final class DeclaredVersions {
     var unused = isNamed(request, form);
     String table = served.table().name();
     return (body, loop, room) ->
-        (!form.isVersioned() || noted.contains(table)
+        (!form.isVersioned() || noted.contains(table) || !isUpgraded.getAsBoolean()
                 ? read.start(body, loop, room)
                 : note(table, Long.parseLong(form.version))
                     .thenComposeAsync(done -> read.start(body, loop, room), loop))
@@ -77,7 +89,9 @@ final class DeclaredVersions {
 
   /** Fails unless a body that names no version can only be of the table's in this build. */
   CompletableFuture<?> requireNoOther(Catalog.Served<?> served) {
-    if (served.form().isVersioned()) {
+    if (!isUpgraded.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    } else if (served.form().isVersioned()) {
       throw unnamed(served.form());
     }
     return shown

@@ -3,6 +3,7 @@ package dev.leasehold.http;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.Table;
+import dev.leasehold.internal.access.TokenTable;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.log.Logs;
 import io.netty.bootstrap.ServerBootstrap;
@@ -150,6 +151,10 @@ public final class LeaseholdHttp implements AutoCloseable {
     }
 
     LeaseholdHttp start(Capacity capacity) {
+      return start(capacity, new TokenTable(member));
+    }
+
+    LeaseholdHttp start(Capacity capacity, TokenTable tokens) {
       InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
       if (resolved.isUnresolved()) {
         throw new IllegalArgumentException("The host of " + address + " is unknown");
@@ -160,7 +165,7 @@ public final class LeaseholdHttp implements AutoCloseable {
       }
       var unused = security.httpContext(); // It throws if the files cannot be used.
       return new LeaseholdHttp(
-          new Catalog(member, Map.copyOf(views), rankings.values()),
+          new Catalog(member, tokens, Map.copyOf(views), rankings.values()),
           resolved,
           security,
           capacity,

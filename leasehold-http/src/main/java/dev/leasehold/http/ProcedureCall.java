@@ -33,10 +33,7 @@ record ProcedureCall<A, R>(
     String name = request.path.get(2);
     request.require(!request.token.tablesFor(name).isEmpty(), "run", name);
     Catalog.Offered<?, ?> offered = catalog.procedure(name, request.path.get(3));
-    if (!DeclaredVersions.isNamed(request, offered.argument())
-        && offered.argument().isVersioned()) {
-      throw DeclaredVersions.unnamed(offered.argument());
-    }
+    catalog.versions.requireOfArgument(request, offered.argument());
     return new ProcedureCall<>(request, IdempotencyKeys.idOf(request), offered, catalog, workers);
   }
 

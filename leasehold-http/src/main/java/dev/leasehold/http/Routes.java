@@ -31,7 +31,7 @@ final class Routes {
   Routes(Catalog catalog, Workers workers) {
     this.catalog = catalog;
     this.workers = workers;
-    tokens = new TokenTable(catalog.member);
+    tokens = catalog.tokens;
   }
 
   /** Checks all that a request's head shows, so that a stranger's body is never kept. */

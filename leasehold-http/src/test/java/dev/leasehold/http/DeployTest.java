@@ -10,7 +10,9 @@ import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.Table;
+import dev.leasehold.internal.access.TokenTable;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,7 +103,23 @@ class DeployTest {
   }
 
   @Test
-  void norIsAnArgument() {
+  void aClientNeedsNoVersionWhileTheLastReleaseMayRun() {
+    Leasehold member = game.join();
+    member.table("purse", SILVER);
+    AtomicBoolean isUpgraded = new AtomicBoolean();
+    TokenTable tokens = new TokenTable(member, table -> isUpgraded.get());
+    int port = game.serve(member, http -> http.start(new Capacity(9), tokens)).port();
+    Client client = new Client(port, game.tokens.add("client", "read:purse", "write:purse"));
+
+    client.put("purse/ada", "{'coins':100}").is(204);
+    client.get("purse/ada").is(200);
+    assertThat(member.table("leasehold.http-versions", Codecs.int64()).get("purse")).isNull();
+    isUpgraded.set(true);
+    client.put("purse/ada", "{'coins':100}").is(409, "wrong-version");
+  }
+
+  @Test
+  void anArgumentNamesItsVersionToo() {
     Command<Long, Purse, Long> earn =
         new Command<>("earn", 1, SILVER, Codecs.int64(), (cell, purse) -> purse.coins);
     Leasehold member = game.cluster.member(builder -> builder.register(earn));

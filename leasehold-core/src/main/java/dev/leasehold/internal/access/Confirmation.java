@@ -3,7 +3,7 @@ package dev.leasehold.internal.access;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
-import dev.leasehold.internal.api.KeyVersions;
+import dev.leasehold.internal.api.OwnTables;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,7 +34,7 @@ final class Confirmation {
   }
 
   CompletableFuture<Boolean> isNeeded() {
-    return KeyVersions.of(tokens, key)
+    return OwnTables.versionOf(tokens, key)
         .thenCompose(
             version ->
                 version < LEAST_AFTER_LEAP
@@ -47,7 +47,7 @@ final class Confirmation {
 
   /** Confirms the key as it is now. */
   void give() {
-    long version = await(KeyVersions.of(tokens, key));
+    long version = await(OwnTables.versionOf(tokens, key));
     if (version >= LEAST_AFTER_LEAP) {
       confirmed.put(key, version);
     }

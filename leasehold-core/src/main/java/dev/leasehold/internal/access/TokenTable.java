@@ -5,13 +5,17 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
+import dev.leasehold.internal.api.OwnTables;
+import dev.leasehold.internal.log.Logs;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Reads and changes a cluster's tokens. They are one key, which every request reads. So members
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * look-up. A change that is not allowed throws {@link RefusedException}.
  */
 public final class TokenTable {
+  private static final Logger LOG = Logs.of(TokenTable.class);
   private static final String NAME = "leasehold.tokens";
   private static final String KEY = "all";
   private static final Codec<TokenList> CODEC = Codecs.json(TokenList.class);
@@ -33,11 +38,21 @@ public final class TokenTable {
 
   private final Table<TokenList> table;
   private final Confirmation confirmation;
+  private final Predicate<Table<?>> upgraded;
 
   /** Members stop for a repair, so tokens that needed no confirmation go on needing none. */
   private volatile @Nullable TokenList sound;
 
+  /** The same for tokens that need one, and work only because 0.12.0 may still be running. */
+  private volatile @Nullable TokenList tolerated;
+
   public TokenTable(Leasehold member) {
+    this(member, OwnTables::isUpgraded);
+  }
+
+  /** {@code upgraded} says whether a table's cluster has the level of 0.13. */
+  public TokenTable(Leasehold member, Predicate<Table<?>> upgraded) {
+    this.upgraded = upgraded;
     table = member.table(NAME, CODEC);
     confirmation = new Confirmation(member, table, KEY);
   }
@@ -49,7 +64,7 @@ public final class TokenTable {
 
   /** Gives whether tokens that have just been read may be used, or wait for {@link #confirm}. */
   public CompletableFuture<Boolean> areUsable(TokenList read) {
-    if (read.equals(sound)) {
+    if (read.equals(sound) || (!isUpgraded() && read.equals(tolerated))) {
       return CompletableFuture.completedFuture(true);
     }
     return confirmation
@@ -57,8 +72,18 @@ public final class TokenTable {
         .thenApply(
             isNeeded -> {
               sound = isNeeded ? null : read;
+              if (isNeeded && !isUpgraded()) {
+                tolerated = read;
+                LOG.warn("Once this upgrade has ended, HTTP will answer 401. {}", AFTER_REPAIR);
+                return true;
+              }
               return !isNeeded;
             });
+  }
+
+  /** Whether no process of 0.12.0 can run any more. HTTP's new refusals wait for that. */
+  public boolean isUpgraded() {
+    return upgraded.test(table);
   }
 
   /** Whether there are tokens, and they wait for {@link #confirm}. */
@@ -82,7 +107,7 @@ public final class TokenTable {
     String secret = TokenList.newSecret(checked(name));
     Token token = new Token(name, List.of(TokenList.digestOf(secret)), checked);
     // A cluster's first token may come long after a repair.
-    if (!areWaiting()) {
+    if (isUpgraded() && !areWaiting()) {
       confirm();
     }
     changeAll(

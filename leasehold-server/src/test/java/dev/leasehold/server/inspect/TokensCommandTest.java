@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,12 @@ class TokensCommandTest {
       try (TestCluster cluster = cluster(root, "restored-" + round)) {
         assertThat(cluster.run("restore", backup).status()).isZero();
         assertThat(areUsable(cluster)).isFalse();
+        AtomicBoolean isUpgraded = new AtomicBoolean();
+        TokenTable rolling =
+            new TokenTable(cluster.member(builder -> builder), table -> isUpgraded.get());
+        assertThat(rolling.read().thenCompose(rolling::areUsable).join()).isTrue();
+        isUpgraded.set(true);
+        assertThat(rolling.read().thenCompose(rolling::areUsable).join()).isFalse();
         cluster.run("tokens withdraw", "leaked");
         cluster.run("tokens add", "later-" + round, "read:player");
         assertThat(areUsable(cluster)).isFalse();
