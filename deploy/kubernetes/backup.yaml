@@ -51,7 +51,11 @@ spec:
               volumeMounts:
                 - {name: backups, mountPath: /backups}
                 - {name: config, mountPath: /etc/leasehold, readOnly: true}
+                - {name: tmp, mountPath: /tmp}
           volumes:
+            # The native library of TLS is unpacked there.
+            - name: tmp
+              emptyDir: {}
             - name: backups
               persistentVolumeClaim: {claimName: backups}
             - name: config

@@ -113,7 +113,11 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: config, mountPath: /etc/leasehold, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        # The native libraries of TLS and RocksDB are unpacked there.
+        - name: tmp
+          emptyDir: {}
         # Not mounted by subPath, so that a renewed certificate arrives without a restart.
         - name: config
           projected:

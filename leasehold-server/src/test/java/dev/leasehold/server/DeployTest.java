@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What can be checked of {@code deploy/} without the API server of {@code deploy/check}. */
 @Timeout(120)
@@ -71,6 +73,15 @@ class DeployTest {
     int limit = gibibytes("../deploy/kubernetes/group/group.yaml", "limits: .memory: (\\d+)Gi");
     int heap = gibibytes("src/archive/conf/jvm.options", "-Xmx(\\d+)g");
     assertThat(limit - heap - limit / 4.0).as("GiB beside both heaps").isGreaterThanOrEqualTo(1);
+  }
+
+  /** TLS unpacks its native library there. */
+  @ParameterizedTest
+  @ValueSource(strings = {"group/group.yaml", "backup.yaml", "common/game-service.yaml"})
+  void eachPodHasATemporaryFolder(String manifest) throws IOException {
+    assertThat(Files.readString(Path.of("../deploy/kubernetes", manifest)))
+        .contains("{name: tmp, mountPath: /tmp}")
+        .containsPattern("- name: tmp\\s+emptyDir");
   }
 
   private static int gibibytes(String file, String pattern) throws IOException {
