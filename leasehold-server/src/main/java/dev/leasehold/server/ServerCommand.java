@@ -9,6 +9,7 @@ import dev.leasehold.server.monitor.Monitor;
 import dev.leasehold.server.monitor.StandardError;
 import dev.leasehold.server.process.Server;
 import dev.leasehold.server.process.TicketFile;
+import dev.leasehold.server.store.OpenDatabases;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -25,6 +26,9 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 final class ServerCommand implements Callable<Integer> {
   private static final long STOP_SECONDS = 20;
+
+  /** Stops what has been started so far. */
+  private volatile Runnable stop = () -> {};
 
   @Mixin ConfigOption config;
 
@@ -63,6 +67,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopInTime, "stop"));
     ClusterFile listed = config.read();
     ClusterFile cluster = OutgoingServer.fileFor(listen, listed);
     Monitor monitor =
@@ -99,7 +104,7 @@ final class ServerCommand implements Callable<Integer> {
   }
 
   /** A clean stop waits for the disk, which may hang. Nothing that was confirmed depends on it. */
-  private static void stopInTime(Runnable stop) {
+  private void stopInTime() {
     boolean stopped =
         CompletableFuture.runAsync(stop, task -> new Thread(task, "close").start())
             .thenApply(unused -> true)
@@ -109,7 +114,12 @@ final class ServerCommand implements Callable<Integer> {
       System.err.println(
           "error: this server did not stop within " + STOP_SECONDS + " s, and ends now");
     }
+    prepareForExit();
+  }
+
+  private static void prepareForExit() {
     StandardError.drain();
+    OpenDatabases.prepareForExit();
   }
 
   private int run(
@@ -117,7 +127,7 @@ final class ServerCommand implements Callable<Integer> {
       CompletableFuture<Void> ready,
       CompletableFuture<Throwable> failure,
       Runnable stop) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopInTime(stop), "stop"));
+    this.stop = stop;
     CompletableFuture.anyOf(ready.exceptionallyCompose(e -> new CompletableFuture<>()), failure)
         .join();
     if (!failure.isDone()) {
@@ -127,7 +137,7 @@ final class ServerCommand implements Callable<Integer> {
     Throwable cause = failure.join();
     LoggerFactory.getLogger(Server.class).error("This server has failed", cause);
     System.err.println("error: this server stops: " + Main.describe(cause));
-    StandardError.drain();
+    prepareForExit();
     // No clean stop: it would need the disk or the role that has just failed.
     Runtime.getRuntime().halt(1);
     return 1;

@@ -30,6 +30,7 @@ final class FactsCopy implements LeasePart {
   private static final String FILE = "store-facts";
   private static final String FORMAT = "Leasehold store facts";
   private static final int MOST_SETTINGS_IN_ENTRY = 500;
+  private static final int MOST_SHOWN = 1000;
 
   private final ReplicatedLog<Runnable> log;
   private final LoggedFlag timersInUse;
@@ -100,6 +101,11 @@ final class FactsCopy implements LeasePart {
     Map<String, HistorySetting> all = new TreeMap<>(settings);
     merge(all, heard.settings.values());
     return List.copyOf(all.values());
+  }
+
+  /** At the leader, returns some of those that are on, to show to an operator. */
+  List<HistorySetting> someSettings() {
+    return settings().stream().filter(HistorySetting::isOn).limit(MOST_SHOWN).toList();
   }
 
   @Override

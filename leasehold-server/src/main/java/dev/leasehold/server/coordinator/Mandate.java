@@ -217,7 +217,7 @@ public final class Mandate implements LeasePart {
       return true;
     } else if (leader != null && body instanceof AcceptSettings word) {
       leader.shards.accept(word);
-      caller.reply(context.env(), new SettingsLeft(leader.shards.doubted(), facts.settings()));
+      caller.reply(context.env(), new SettingsLeft(leader.shards.doubted(), facts.someSettings()));
       return true;
     }
     return false;

@@ -12,8 +12,11 @@ import dev.leasehold.server.fence.FenceMessages.AskFence;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.FenceMessages.Regain;
+import dev.leasehold.server.fence.FenceMessages.Regained;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.SomeSettings;
 import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.GroupClock;
@@ -141,7 +144,7 @@ final class ShardFences {
         map.owners().stream()
             .map(shards::get)
             .filter(Objects::nonNull)
-            .filter(shard -> shard.digest != 0)
+            .filter(shard -> shard.digest != 0 && !shard.hasMoreSettings)
             .toList();
     return owners.size() == map.owners().size()
         || owners.stream().anyMatch(shard -> shard.waitingIn == 0);
@@ -195,12 +198,18 @@ final class ShardFences {
 
     boolean hasSettings;
 
+    /** Whether its last answer had only some of its settings. */
+    boolean hasMoreSettings;
+
     List<HistorySetting> unlogged = new ArrayList<>();
 
     /** See {@link AskToCopy#copied}. */
     long copied;
 
     @Nullable Resume resumption;
+
+    /** How many of its settings the shard has regained ahead of it. */
+    int regained;
 
     Shard(int number, ReplicaGroup group) {
       this.number = number;
@@ -234,8 +243,17 @@ final class ShardFences {
       }
       if (resumption == null || resumption.history() != waitingIn) {
         resumption = mandate.facts.resumption(waitingIn, time);
+        regained = 0;
       }
-      return resumption;
+      List<HistorySetting> all = resumption.settings();
+      int end = Math.min(all.size(), regained + Resume.MOST_SETTINGS);
+      Resume some =
+          new Resume(
+              waitingIn,
+              resumption.versionFloor(),
+              resumption.timeMillis(),
+              all.subList(regained, end));
+      return end < all.size() ? new Regain(some) : some;
     }
 
     /** Another shard's word from before this one's loss may lack the last setting. */
@@ -255,7 +273,15 @@ final class ShardFences {
     }
 
     private void answered(Message reply, long askedNanos) {
-      if (reply instanceof WaitsForCopy answer) {
+      if (reply instanceof SomeSettings answer) {
+        hasMoreSettings = true;
+        heardFacts(answer.shard(), askedNanos);
+      } else if (reply instanceof Regained answer) {
+        regained += Resume.MOST_SETTINGS;
+        dueNanos = Long.MIN_VALUE;
+        heardFence(answer.standing(), askedNanos);
+      } else if (reply instanceof WaitsForCopy answer) {
+        hasMoreSettings = false;
         heardFacts(answer.shard(), askedNanos);
         if (hasAllSettings(answer.shard())) {
           mandate.facts.heardAll();
@@ -291,7 +317,8 @@ final class ShardFences {
     }
 
     private boolean hasAllSettings(ShardIs answer) {
-      return answer.standing().map().share(number) > 0
+      return !hasMoreSettings
+          && answer.standing().map().share(number) > 0
           && (answer.waitingIn() == 0 || !mandate.mayHaveLostDisks(number));
     }
 

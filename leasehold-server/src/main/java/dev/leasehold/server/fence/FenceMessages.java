@@ -2,6 +2,7 @@ package dev.leasehold.server.fence;
 
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -83,6 +84,18 @@ public final class FenceMessages {
   @Tag(154)
   public record WaitsForCopy(ShardIs shard) implements Message {}
 
+  /**
+   * Stands for a {@link WaitsForCopy} from a shard with too many settings for one answer. It tells
+   * some, and the next ones once those are logged. Its {@link WaitsForCopy} has only the rest.
+   */
+  @Tag(570)
+  public record SomeSettings(ShardIs shard) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_13) ? this : null;
+    }
+  }
+
   /** Has the coordinator ask the shard at once, since a caller waits. It has no answer. */
   @Tag(155)
   public record CopyIsDue(int shard) implements Message {}
@@ -98,7 +111,7 @@ public final class FenceMessages {
   }
 
   /**
-   * The settings that the coordinator knows of.
+   * The settings that the coordinator knows of, as far as they are on, and at most a thousand.
    *
    * @param doubted the shards that wait for {@link AcceptSettings}, since there may have been more
    */
@@ -116,5 +129,24 @@ public final class FenceMessages {
   @Tag(253)
   public record Resume(
       long history, long versionFloor, long timeMillis, List<HistorySetting> settings)
-      implements Message {}
+      implements Message {
+    /** The rest go ahead of it, in {@link Regain}. */
+    public static final int MOST_SETTINGS = 200_000;
+  }
+
+  /**
+   * Gives a shard the settings of a {@link Resume}, and does not let it serve yet. It is a request
+   * and a log step. It is answered with {@link Regained}, or as a {@link Resume} is if it was not
+   * obeyed.
+   */
+  @Tag(571)
+  public record Regain(Resume some) implements Message {
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_13) ? this : new AskShard();
+    }
+  }
+
+  @Tag(572)
+  public record Regained(FenceIs standing) implements Message {}
 }

@@ -39,6 +39,7 @@ final class Roles {
   private final Consumer<Closeable> opened;
   private final Consumer<Throwable> onFailure;
   private volatile @Nullable Partitions partitions;
+  private volatile @Nullable ShardReplica shardReplica;
 
   /** The last map of the partitions that this server has followed. */
   private volatile @Nullable RangeMap partitionMap;
@@ -76,8 +77,16 @@ final class Roles {
   CompletableFuture<Void> start(Group first, Address server, Path data, List<Replica<?>> replicas)
       throws IOException {
     if (first.kind() == Group.Kind.SHARD) {
-      replicas.add(startShard(first.index(), settings(first, server, data)));
-      return replicas.get(0).ready();
+      ReplicaSettings settings = settings(first, server, data);
+      ShardReplica shard =
+          new ShardReplica(
+              settings.folder(),
+              failed -> startShard(first.index(), settings, failed),
+              replicas,
+              onFailure);
+      shardReplica = shard;
+      shard.start();
+      return shard.ready;
     }
     Audit audit = auditFile == null ? Audit.NONE : opened(AuditFile.open(auditFile));
     DirectoryMemory memory = new DirectoryMemory(Runtime.getRuntime().maxMemory(), data);
@@ -169,6 +178,9 @@ final class Roles {
     if (partitions != null) {
       partitions.stop();
     }
+    if (shardReplica != null) {
+      shardReplica.stop();
+    }
   }
 
   private Replica<?> startInCoordinator(
@@ -177,7 +189,8 @@ final class Roles {
         settings, network, memory, LeaseRole.READER.or(RegistryMessages.READER), role, onFailure);
   }
 
-  private Replica<?> startShard(int shard, ReplicaSettings settings) throws IOException {
+  private Replica<?> startShard(int shard, ReplicaSettings settings, Consumer<Throwable> failed)
+      throws IOException {
     // The role closes its audit.
     var audit =
         auditFile == null
@@ -196,7 +209,7 @@ final class Roles {
                 .awaitingFence()
                 .remembering(memory.shardMap)
                 .using(memory.book);
-    return Replica.start(settings, network, memory, ShardRole.READER, role, onFailure);
+    return Replica.start(settings, network, memory, ShardRole.READER, role, failed);
   }
 
   private ReplicaSettings settings(Group group, Address server, Path data) {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
@@ -104,6 +105,10 @@ final class Applier<T> extends StateMachineAdapter {
     onRoleThread(host::caughtUp);
   }
 
+  void setFarBehind(boolean farBehind) {
+    onRoleThread(() -> host.setFarBehind(farBehind));
+  }
+
   void leaveOut(List<Address> absent) {
     onRoleThread(() -> host.groupLevel.leaveOut(absent));
   }
@@ -131,11 +136,16 @@ final class Applier<T> extends StateMachineAdapter {
           () -> {
             long startNanos = host.env.clock().nanos();
             host.guard(() -> batch.forEach(this::apply));
-            effort.add(batchBytes, host.env.clock().nanos() - startNanos);
+            long tookNanos = host.env.clock().nanos() - startNanos;
+            effort.add(batchBytes, tookNanos);
+            snapshots.took(tookNanos);
             backlog.release(permits);
           });
       if (snapshots.isDueAfter(
-          bytes, host.role().hasIncrementalSnapshots(), host.env.clock().nanos())) {
+          bytes,
+          host.role().hasIncrementalSnapshots(),
+          host.role().wantsSnapshot(),
+          host.env.clock().nanos())) {
         background.execute(() -> raft.snapshot(status -> snapshots.answered()));
       }
     }
@@ -167,12 +177,17 @@ final class Applier<T> extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    boolean early = snapshots.begin(host.env.clock().nanos());
+    Snapshots.Kind kind = snapshots.begin(host.env.clock().nanos());
+    if (kind == Snapshots.Kind.NONE) {
+      background.execute(
+          () -> done.run(new Status(RaftError.EBUSY, "a follower is being refilled")));
+      return;
+    }
     captureThen(
         snapshot -> {
           try {
             snapshots.write(Objects.requireNonNull(snapshot), writer);
-            done.run(early ? SnapshotStore.keptWithLog() : Status.OK());
+            done.run(kind == Snapshots.Kind.EARLY ? SnapshotStore.keptWithLog() : Status.OK());
           } catch (IOException | RuntimeException e) {
             onFailure.accept(e);
             done.run(new Status(-1, "no snapshot"));

@@ -5,17 +5,36 @@ import dev.leasehold.internal.actor.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** How much of a leader's log each follower has synced. Any thread may read it. */
 final class FollowerLogs {
   private final Map<Address, LogPosition> synced = new ConcurrentHashMap<>();
 
+  /** Those that have asked for a snapshot, and have not come to the end of the log since. */
+  private final Set<Address> refilling = ConcurrentHashMap.newKeySet();
+
+  void copies(Address follower) {
+    refilling.add(follower);
+  }
+
+  boolean isAnyRefilling() {
+    return !refilling.isEmpty();
+  }
+
+  boolean isRefilling(Address follower) {
+    return refilling.contains(follower);
+  }
+
   /** Hears that a follower has accepted entries or a heartbeat, and so has all that came before. */
   void accepted(Address follower, AppendEntriesRequest request) {
     LogPosition position =
         new LogPosition(request.getTerm(), request.getPrevLogIndex() + request.getEntriesCount());
     synced.merge(follower, position, (old, now) -> now.isAheadOf(old) ? now : old);
+    if (isAnyRefilling() && position.index() >= Math.max(1, request.getCommittedIndex())) {
+      refilling.remove(follower);
+    }
   }
 
   /**

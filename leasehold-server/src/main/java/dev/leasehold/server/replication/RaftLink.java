@@ -64,6 +64,7 @@ final class RaftLink implements Actor {
   private final RoleWatch role;
   private final DelayWatch delays;
   private final Installs installs = new Installs();
+  private final FollowerLag lag;
 
   private @Nullable Rounds pipeline;
   private long applyNanos;
@@ -93,6 +94,7 @@ final class RaftLink implements Actor {
     this.background = background;
     this.raftThread = raftThread;
     this.timers = new LoopTimers(raftThread);
+    this.lag = new FollowerLag(applier::setFarBehind);
     this.margin = new CatchUpMargin(env.clock()::nanos, folder::term);
     long now = env.clock().nanos();
     this.rule =
@@ -149,6 +151,9 @@ final class RaftLink implements Actor {
   public void receive(Address from, Message message) {
     if (message instanceof RaftMessages.Result result) {
       calls.answered(result);
+      if (calls.followers.isAnyRefilling() && calls.followers.isRefilling(Peers.replicaAt(from))) {
+        applier.snapshots.logIsNeeded(env.clock().nanos());
+      }
     } else if (message instanceof RaftMessages.RaftCall call) {
       handle(call.body(), new Answerer(from, call.id(), countsInFull(call.body())));
     } else if (message instanceof DelayMessages.Ping ping) {
@@ -202,6 +207,7 @@ final class RaftLink implements Actor {
       answer = vote(vote);
     } else if (request instanceof GetFileRequest file) {
       applier.snapshots.beingCopied(env.clock().nanos());
+      calls.followers.copies(Peers.replicaAt(answerer.caller));
       inBackground(done, () -> snapshots.answer(file));
     } else if (request instanceof InstallSnapshotRequest install
         && rule.mayFollow(install.getTerm())) {
@@ -245,7 +251,9 @@ final class RaftLink implements Actor {
       answer = busy("an entry arrived damaged");
     } else {
       if (request.getTerm() >= folder.term()) {
-        calls.promise.heardLeader(request.getTerm(), env.clock().nanos());
+        long now = env.clock().nanos();
+        calls.promise.heardLeader(request.getTerm(), now);
+        lag.heard(request.getCommittedIndex(), raft.getLastAppliedLogIndex(), now);
       }
       answer = raft.handleAppendEntriesRequest(withCommitsGathered(request), done);
     }

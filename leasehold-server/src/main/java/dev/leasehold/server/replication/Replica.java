@@ -155,7 +155,12 @@ public final class Replica<T> implements AutoCloseable {
             this::fail);
     this.reception = new Reception(host, memory, this::beginHistory);
     this.applier =
-        new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
+        new Applier<>(
+            raft,
+            host,
+            new Snapshots(settings.snapshotBytes(), host.env.clock().nanos()),
+            pool,
+            this::fail);
     this.snapshots =
         new SnapshotStore(
             settings.snapshotFolder(),

@@ -78,6 +78,11 @@ public interface Role<T> extends Actor, SnapshotCheck, AutoCloseable {
     return false;
   }
 
+  /** Whether a new snapshot would free files that only the last one keeps. Any thread may ask. */
+  default boolean wantsSnapshot() {
+    return false;
+  }
+
   /**
    * Replaces the whole state with what a {@link Snapshot} wrote, leaving those files as they are.
    */

@@ -48,6 +48,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private long leaderChangedNanos = Long.MIN_VALUE;
   private long ledNanos = Long.MIN_VALUE;
   private boolean caughtUp;
+  private boolean farBehind;
 
   /** A halted replica may lead the log, but its role does not. */
   private boolean roleLeads;
@@ -139,6 +140,15 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     noteReady();
   }
 
+  void setFarBehind(boolean isFarBehind) {
+    farBehind = isFarBehind;
+  }
+
+  /** Whether it follows a leader whose commits it applies only many seconds later. */
+  private boolean lags() {
+    return farBehind && leading == null && leader != null;
+  }
+
   private void noteReady() {
     if (!ready.isDone() && isReady()) {
       ready.complete(null);
@@ -147,7 +157,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   /** The winner of an election knows whether its group is halted only once its role leads. */
   private boolean isReady() {
-    return serves() && leader != null && !role().isPreparing();
+    return serves() && leader != null && !lags() && !role().isPreparing();
   }
 
   void startedLeading(long term) {
@@ -310,7 +320,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   private ReplicaStatus statusWith(List<Address> list, long storedTerm) {
     ReplicaStatus.State state =
-        !serves() || (leading == null && (role().isPreparing() || isStalled()))
+        !serves() || lags() || (leading == null && (role().isPreparing() || isStalled()))
             ? ReplicaStatus.State.CATCHING_UP
             : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
     long term = disk.isRefilling() ? 0 : storedTerm;

@@ -7,6 +7,7 @@ import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.snapshot.SnapshotFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -21,37 +22,64 @@ final class Snapshots {
 
   private static final long EARLY_GAP_NANOS = 15 * Timing.SECOND_NANOS;
 
+  /** Entries that took this long to apply are worth an early snapshot, however small they are. */
+  private static final long LONG_REPLAY_NANOS = 2 * Timing.SECOND_NANOS;
+
+  /** The log keeps two stretches, and the erased bytes in them must still leave within a day. */
+  static final long LONGEST_STRETCH_NANOS = Duration.ofHours(8).toNanos();
+
   private final long leastLogBytes;
   private volatile long dueBytes;
   private long copiedUntilNanos = Long.MIN_VALUE;
+  private long offeredUntilNanos = Long.MIN_VALUE;
   private long earlyNanos = Long.MIN_VALUE;
   private long bytesSinceRegular;
   private long bytesToReplay;
+  private long nanosToReplay;
+  private long regularNanos;
+
+  /** Whether a follower has needed the log since JRaft's timer last asked for a snapshot. */
+  private boolean wasLogNeeded;
+
   private Kind asked = Kind.NONE;
 
-  private enum Kind {
+  enum Kind {
     NONE,
     EARLY,
     REGULAR
   }
 
-  Snapshots(long leastLogBytes) {
+  Snapshots(long leastLogBytes, long nowNanos) {
+    this.regularNanos = nowNanos;
     this.leastLogBytes = leastLogBytes;
     planNext(0);
   }
 
   /** A follower is copying this replica's snapshot, and will need the log that follows it. */
   synchronized void beingCopied(long nowNanos) {
+    logIsNeeded(nowNanos);
+    offeredUntilNanos = nowNanos + EARLY_GAP_NANOS;
+  }
+
+  /** A follower is copying or checking a snapshot, or replaying the log that follows it. */
+  synchronized void logIsNeeded(long nowNanos) {
     copiedUntilNanos = nowNanos + COPY_PAUSE_NANOS;
-    earlyNanos = nowNanos + EARLY_GAP_NANOS;
+    wasLogNeeded = true;
+  }
+
+  /** Counts the time that entries took to apply. */
+  synchronized void took(long nanos) {
+    nanosToReplay += nanos;
   }
 
   /**
    * Counts applied entries, and says whether to ask JRaft for a snapshot now.
    *
    * @param incremental whether the role's snapshots are cheap enough to be taken early
+   * @param wanted whether the role wants one, to free its old files
    */
-  synchronized boolean isDueAfter(long appliedBytes, boolean incremental, long nowNanos) {
+  synchronized boolean isDueAfter(
+      long appliedBytes, boolean incremental, boolean wanted, long nowNanos) {
     bytesSinceRegular += appliedBytes;
     bytesToReplay += appliedBytes;
     if (asked != Kind.NONE) {
@@ -59,23 +87,40 @@ final class Snapshots {
     }
     if (bytesSinceRegular >= (nowNanos < copiedUntilNanos ? 8 * dueBytes : dueBytes)) {
       asked = Kind.REGULAR;
-    } else if (incremental && bytesToReplay >= leastLogBytes / 16 && nowNanos >= earlyNanos) {
+    } else if (incremental
+        && nowNanos >= offeredUntilNanos
+        && (wanted || (nowNanos >= earlyNanos && isReplayLong()))) {
       asked = Kind.EARLY;
     }
     return asked != Kind.NONE;
   }
 
+  private boolean isReplayLong() {
+    return bytesToReplay >= leastLogBytes / 16 || nanosToReplay >= LONG_REPLAY_NANOS;
+  }
+
   /**
-   * JRaft takes a snapshot of all that has been counted, as asked or by its own timer. Returns
-   * whether it is an early one.
+   * JRaft offers to take a snapshot of all that has been counted, as asked or by its own timer.
+   * Returns which kind to take. While a follower is being refilled, the timer's would cut the log
+   * that it needs, and make an interrupted copy start again.
    */
-  synchronized boolean begin(long nowNanos) {
-    boolean early = asked == Kind.EARLY;
-    bytesSinceRegular = early ? bytesSinceRegular : 0;
+  synchronized Kind begin(long nowNanos) {
+    if (asked == Kind.NONE && wasLogNeeded) {
+      wasLogNeeded = false;
+      if (nowNanos - regularNanos < LONGEST_STRETCH_NANOS) {
+        return Kind.NONE;
+      }
+    }
+    Kind kind = asked == Kind.EARLY ? Kind.EARLY : Kind.REGULAR;
+    if (kind == Kind.REGULAR) {
+      bytesSinceRegular = 0;
+      regularNanos = nowNanos;
+    }
     bytesToReplay = 0;
+    nanosToReplay = 0;
     earlyNanos =
         nowNanos + EARLY_GAP_NANOS + ThreadLocalRandom.current().nextLong(EARLY_GAP_NANOS / 3);
-    return early;
+    return kind;
   }
 
   /** JRaft has answered. During a replay it says yes and takes none, so one may still be due. */

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /**
  * How a replica is doing, as its role's thread sees it.
  *
- * @param ready it has caught up, knows its group's leader, is not stopping, and its disk works
+ * @param ready it has caught up, is near its group's leader, is not stopping, and its disk works
  * @param diskStalls a write of its log or its vote takes seconds, or has just done so
  * @param detours a sentence for each other leader that it reaches only through a follower
  */

@@ -2,6 +2,7 @@ package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.store.Key;
+import java.util.NoSuchElementException;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -17,6 +18,17 @@ public interface Cargo {
 
   /** Returns the state that belongs to no one key, and that must not go back for any. */
   byte[] floors();
+
+  /** Returns the floors for one move's session, which may send most of them before its seal. */
+  default Floors floorsInPages() {
+    return this::floors;
+  }
+
+  /** Keeps one of the source's {@link Floors#nextPage} for {@link #adopt}, as part of a step. */
+  default void keepPage(byte[] page) {}
+
+  /** Drops those pages, since their session has ended. */
+  default void forgetPages() {}
 
   /**
    * Takes up another group's {@link #floors}, as part of the step that adopts its keys.
@@ -74,6 +86,29 @@ public interface Cargo {
 
   /** Whether another group still needs this one to learn the outcome of a commit. */
   boolean owesOutcomes();
+
+  /** Floors that may be too large for one message. A page is sent again if it has changed. */
+  interface Floors {
+    /** The most that may be left for the step that adopts the keys. */
+    int MOST_REST_BYTES = 24 << 20;
+
+    /** Returns what the pages have left out, for {@link #adopt}. */
+    byte[] rest();
+
+    /** Returns about the most bytes that the rest has. */
+    default long restBytes() {
+      return 0;
+    }
+
+    /** Whether the rest is so small that no further page is worth it. */
+    default boolean isShort() {
+      return true;
+    }
+
+    default byte[] nextPage() {
+      throw new NoSuchElementException();
+    }
+  }
 
   /** One pass through the records. Each page is as it was at the last refresh, or newer. */
   interface Scan {

@@ -9,8 +9,10 @@ import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import dev.leasehold.server.reshape.MoveMessages.Define;
+import dev.leasehold.server.reshape.MoveMessages.FloorsPage;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Mark;
+import dev.leasehold.server.reshape.MoveMessages.OfferFloors;
 import dev.leasehold.server.reshape.MoveMessages.Reopen;
 import dev.leasehold.server.reshape.MoveMessages.Round;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
@@ -18,6 +20,7 @@ import dev.leasehold.server.reshape.MoveMessages.Session;
 import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.MoveMessages.Strained;
+import dev.leasehold.server.reshape.MoveMessages.TakesFloors;
 import dev.leasehold.server.reshape.MoveMessages.Unready;
 import dev.leasehold.server.reshape.MoveMessages.Unseal;
 import dev.leasehold.store.Call;
@@ -70,6 +73,7 @@ final class Export {
   private final Leadership leader;
   private final ReplicaGroup target;
   private final MapMemory memory;
+  private final Cargo.Floors floors;
   private long nonce;
 
   private State state = State.OPENING;
@@ -89,6 +93,9 @@ final class Export {
   private byte[] defined = {};
 
   private boolean isTargetUnready;
+
+  /** Whether the target takes floors in pages. It is null until that has been asked. */
+  private @Nullable Boolean takesFloors;
 
   /** What the last {@link BeginUnder} has named. A server that has just started may name 0. */
   private OptionalInt generation = OptionalInt.empty();
@@ -115,6 +122,7 @@ final class Export {
     this.leader = leader;
     this.memory = memory;
     this.target = target;
+    this.floors = cargo.floorsInPages();
     Trail trail = holdings.trail();
     this.resumed = trail != null && trail.canBeResumed() && trail.move.equals(move) ? trail : null;
     this.nonce = resumed == null ? env.random().nextLong() : resumed.nonce;
@@ -211,6 +219,11 @@ final class Export {
       return resumeNanos;
     } else if (isTargetUnready) {
       define();
+    } else if (!floors.isShort() && Boolean.TRUE.equals(takesFloors)) {
+      send(new FloorsPage(session, pages++, floors.nextPage()));
+    } else if (!floors.isShort()
+        && (takesFloors == null || floors.restBytes() > Cargo.Floors.MOST_REST_BYTES)) {
+      offerFloors();
     } else if (!cargo.isTidying(move::takes)) {
       log(
           new Seal(session, move),
@@ -220,6 +233,33 @@ final class Export {
           });
     }
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * A target with a replica of 0.12.0 needs all floors at once, so large ones wait for its upgrade.
+   */
+  private void offerFloors() {
+    call =
+        target.call(
+            new OfferFloors(session),
+            reply -> {
+              call = null;
+              if (reply instanceof TakesFloors) {
+                takesFloors = true;
+                return;
+              }
+              if (takesFloors == null && floors.restBytes() > Cargo.Floors.MOST_REST_BYTES) {
+                LOG.warn(
+                    "Group {} has too many topics to move keys to group {} before all servers of that have been upgraded. The move waits",
+                    move.from(),
+                    move.to());
+              }
+              takesFloors = false;
+              resumeNanos = env.clock().nanos() + RETRY_NANOS;
+              if (!(reply instanceof Unready)) {
+                heard(reply);
+              }
+            });
   }
 
   private void define() {
@@ -254,9 +294,12 @@ final class Export {
     if (!cargo.isUnsettled(moving)
         && from.isWhole(holdings.trail())
         && rest.bytes() <= 2 * restBytes + Outbox.SHIPMENT_BYTES) {
-      state = State.DECIDING;
-      send(new Adopt(session, pages, rest.inOrder(), move.next(), cargo.floors()));
-      return Long.MAX_VALUE;
+      byte[] lastFloors = floors.rest();
+      if (lastFloors.length <= Cargo.Floors.MOST_REST_BYTES) {
+        state = State.DECIDING;
+        send(new Adopt(session, pages, rest.inOrder(), move.next(), lastFloors));
+        return Long.MAX_VALUE;
+      }
     }
     if (now - sealedNanos >= LONGEST_SEAL_NANOS || !cargo.isUnsettled(moving)) {
       state = State.COPYING;

@@ -14,12 +14,15 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import dev.leasehold.server.reshape.MoveMessages.Define;
+import dev.leasehold.server.reshape.MoveMessages.FloorsPage;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
+import dev.leasehold.server.reshape.MoveMessages.OfferFloors;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
 import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.MoveMessages.Strained;
+import dev.leasehold.server.reshape.MoveMessages.TakesFloors;
 import dev.leasehold.server.reshape.MoveMessages.Unready;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
@@ -167,6 +170,11 @@ public final class Handovers {
       }
     } else if ((request instanceof Begin begin && isUnvouched(begin.base()))
         || (request instanceof Survey early && isUnvouched(early.map()))) {
+      env.send(from, new Busy(call));
+    } else if (request instanceof OfferFloors) {
+      env.send(
+          from, new Reply(call, leader.takesFloors() ? new TakesFloors() : holdings.session()));
+    } else if (request instanceof FloorsPage && !leader.takesFloors()) {
       env.send(from, new Busy(call));
     } else if (request instanceof Order order) {
       leader.propose(order, () -> env.send(from, new Reply(call, answerTo(order))));

@@ -9,6 +9,7 @@ import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.Define;
 import dev.leasehold.server.reshape.MoveMessages.Drop;
+import dev.leasehold.server.reshape.MoveMessages.FloorsPage;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Page;
 import dev.leasehold.server.reshape.MoveMessages.Reopen;
@@ -105,6 +106,7 @@ public final class Holdings {
   }
 
   public void apply(Step step, Cargo cargo) {
+    long session = sessions;
     if (step instanceof Learn learn) {
       learn(learn.map(), cargo);
     } else if (step instanceof Begin begin) {
@@ -117,6 +119,8 @@ public final class Holdings {
       cargo.define(define.definitions());
     } else if (step instanceof Shipment page && take(page.session(), page.number())) {
       page.parcels().forEach(parcel -> parcel.forEach(cargo::put));
+    } else if (step instanceof FloorsPage page && take(page.session(), page.number())) {
+      cargo.keepPage(page.floors());
     } else if (step instanceof Page page && take(page.session(), page.number())) {
       page.items().forEach(cargo::put);
     } else if (step instanceof Adopt adopt) {
@@ -139,6 +143,9 @@ public final class Holdings {
       drop.items().stream().filter(item -> !has(cargo.keyOf(item.key()))).forEach(cargo::put);
     } else if (step instanceof Swept swept && swept.sweep() == sweeps) {
       littered = false;
+    }
+    if (!open || sessions != session) {
+      cargo.forgetPages();
     }
     if (trail != null && trail.move.base() != map.version()) {
       forgetCopy(cargo);

@@ -11,4 +11,9 @@ public interface Leadership {
 
   /** Has the changes that {@link Cargo#isUnsettled} sees end soon, one way or the other. */
   void settle(Predicate<Key> keys);
+
+  /** Whether all of the group's replicas can apply a page of floors. */
+  default boolean takesFloors() {
+    return false;
+  }
 }

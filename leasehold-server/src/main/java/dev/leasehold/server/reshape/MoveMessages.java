@@ -6,7 +6,9 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
+import dev.leasehold.internal.wire.Wire;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the two groups of a move say to each other, and what they log. */
 public final class MoveMessages {
@@ -83,6 +85,34 @@ public final class MoveMessages {
   /** Stands for a {@link Session} from a target that could not yet serve by its definitions. */
   @Tag(861)
   record Unready(Session session) implements Reshaping {}
+
+  /**
+   * Asks whether all of the target's replicas can apply a {@link FloorsPage}. It changes nothing,
+   * and any other answer than {@link TakesFloors} is a no.
+   */
+  @Tag(862)
+  record OfferFloors(long session) implements Reshaping {
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_13)
+          ? this
+          : new Define(session, Wire.toBytes(out -> Wire.putNumber(out, 0)));
+    }
+  }
+
+  @Tag(863)
+  record TakesFloors() implements Reshaping {}
+
+  /**
+   * Carries some of the source's {@link Cargo.Floors}. It is numbered among the session's pages.
+   */
+  @Tag(864)
+  record FloorsPage(long session, long number, byte[] floors) implements Order {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_13) ? this : null;
+    }
+  }
 
   /** Carries the last page, and has the target serve the range. */
   @Tag(180)

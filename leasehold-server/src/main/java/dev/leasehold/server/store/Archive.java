@@ -186,7 +186,8 @@ final class Archive implements Keeper {
       for (long end : ends) {
         byte[] prefix = ReceiptLayout.receiptsOf(end, key);
         // Those that have been erased are still there, so the search must go on after them.
-        cursor.seek(
+        cursor.seekIn(
+            prefix,
             Arrays.compareUnsigned(after, prefix) < 0
                 ? prefix
                 : Arrays.copyOf(after, after.length + 1));

@@ -165,13 +165,9 @@ final class Attempts {
 
   /** Returns about how much memory a commit takes. */
   static long bytesIn(Commit commit) {
-    long bytes = 0;
+    long bytes = commit.bytes();
     for (Commit.Write write : commit.writes()) {
-      byte[] value = write.row().value();
-      bytes += 256 + write.row().ledger().length + (value == null ? 0 : value.length);
-      for (int i = 0; i < write.attachments().size(); i++) {
-        bytes += write.attachments().get(i).bytes();
-      }
+      bytes += 256 + write.key().name().length();
     }
     return bytes;
   }

@@ -6,10 +6,14 @@ import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Held;
 import dev.leasehold.server.store.BackupMessages.Hold;
+import dev.leasehold.server.store.BackupMessages.Keep;
 import dev.leasehold.server.store.BackupMessages.Outline;
 import dev.leasehold.server.store.BackupMessages.Outlined;
+import dev.leasehold.server.store.BackupMessages.ReadSummary;
 import dev.leasehold.server.store.BackupMessages.Release;
 import dev.leasehold.server.store.BackupMessages.Stretch;
+import dev.leasehold.server.store.BackupMessages.SummaryPiece;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -126,7 +130,9 @@ final class BackupCut {
             "The servers that the cluster file lists as shard.%d hold another shard. Use the servers' own file"
                 .formatted(shard));
       }
-      summaries.put(shard, Summary.of(outline.summary()));
+      summaries.put(
+          shard,
+          Summary.of(outline.summary().length > 0 ? outline.summary() : readInPieces(shard)));
       stretches.put(shard, outline.stretches());
     }
     map =
@@ -134,6 +140,26 @@ final class BackupCut {
             .map(shard -> holdings(shard).map())
             .max(Comparator.comparingLong(RangeMap::version))
             .orElseThrow();
+  }
+
+  private byte[] readInPieces(int shard) throws IOException {
+    ByteArrayOutputStream summary = new ByteArrayOutputStream();
+    for (long checksum = 0; ; ) {
+      shards.callEach(tickets.keySet(), each -> new Keep(ticket(each)));
+      Message answer =
+          shards.call(Map.of(shard, new ReadSummary(ticket(shard), summary.size()))).get(shard);
+      SummaryPiece next = require(shard, Objects.requireNonNull(answer), SummaryPiece.class);
+      if (summary.size() == 0 || next.checksum() == checksum) {
+        checksum = next.checksum();
+        summary.writeBytes(next.piece());
+      } else {
+        // Another replica has answered.
+        summary.reset();
+      }
+      if (summary.size() >= next.wholeBytes()) {
+        return summary.toByteArray();
+      }
+    }
   }
 
   /** Returns the map that the shards had at the cut. */

@@ -1,11 +1,13 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.server.store.Storage.Entry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the backup and restore commands ask of a shard. A refusal is a negative verdict. */
 final class BackupMessages {
@@ -50,9 +52,31 @@ final class BackupMessages {
   @Fixed
   record Outline(long ticket) implements Reading {}
 
-  /** Answers an {@link Outline} with the shard's own number, its summary, and all its records. */
+  /**
+   * Answers an {@link Outline} with the shard's own number, its summary, and all its records.
+   *
+   * @param summary empty if it is too large, and so must be asked for with {@link ReadSummary}
+   */
   @Tag(663)
   record Outlined(int shard, byte[] summary, List<Stretch> stretches) implements Message {}
+
+  /** Asks for a piece of the summary. */
+  @Tag(720)
+  record ReadSummary(@Fixed long ticket, int offset) implements Reading {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_13) ? this : null;
+    }
+  }
+
+  /**
+   * Answers a {@link ReadSummary}.
+   *
+   * @param checksum that of the whole summary. Replicas' summaries differ in parts that are their
+   *     own
+   */
+  @Tag(721)
+  record SummaryPiece(@Fixed long checksum, int wholeBytes, byte[] piece) implements Message {}
 
   /** The records from one key up to, and not including, another. */
   record Stretch(byte[] from, byte[] to) {}
@@ -98,7 +122,10 @@ final class BackupMessages {
   @Tag(207)
   record Loaded(boolean used) implements Message {}
 
-  /** Gives a shard that is loading a backup its tables' settings, before any record of history. */
+  /**
+   * Gives a shard that is loading a backup some of its tables' settings, before any record of
+   * history.
+   */
   @Tag(198)
   record LoadHistory(@Fixed long backup, HistoryTables tables) implements Message {}
 }

@@ -9,11 +9,15 @@ import dev.leasehold.server.store.BackupMessages.Copy;
 import dev.leasehold.server.store.BackupMessages.Outline;
 import dev.leasehold.server.store.BackupMessages.Outlined;
 import dev.leasehold.server.store.BackupMessages.Part;
+import dev.leasehold.server.store.BackupMessages.ReadSummary;
 import dev.leasehold.server.store.BackupMessages.Stretch;
+import dev.leasehold.server.store.BackupMessages.SummaryPiece;
 import dev.leasehold.server.store.Storage.Entry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class BackupView {
   /** A view goes once its command has not asked to keep it for this long. */
   static final long IDLE_NANOS = 60 * Timing.SECOND_NANOS;
+
+  /** An answer leaves out what would take it past this size. */
+  static final int MOST_ANSWER_BYTES = Message.MAX_BYTES / 8 * 7;
+
+  private static final int PIECE_BYTES = 8 << 20;
 
   private final ShardState state;
   private final Env env;
@@ -43,11 +52,11 @@ final class BackupView {
     if (given != ticket) {
       close();
       ticket = given;
-      state.saveSummary();
+
       kept =
           new Kept(
               state.storage.view(),
-              state.summary.toBytes(),
+              state.summaryBytes(),
               state.holdings.map(),
               state.keepers.screens());
       keep(given);
@@ -82,9 +91,11 @@ final class BackupView {
     }
     if (request instanceof Outline) {
       answer(caller, view.view.read(records -> outline(view, records.borders())));
+    } else if (request instanceof ReadSummary read) {
+      answer(caller, view.view.read(unused -> pieceOf(view.summary, read.offset())));
     } else if (copying) {
       caller.busy();
-    } else if (request instanceof Copy copy) {
+    } else if (request instanceof Copy copy && !copy.stretches().isEmpty()) {
       copying = true;
       List<CompletableFuture<Part>> parts =
           copy.stretches().stream()
@@ -94,7 +105,7 @@ final class BackupView {
       answer(
           caller,
           CompletableFuture.allOf(parts.toArray(new CompletableFuture<?>[0]))
-              .thenApply(all -> new Copied(parts.stream().map(CompletableFuture::join).toList())));
+              .thenApply(all -> firstOf(parts.stream().map(CompletableFuture::join).toList())));
     }
     return true;
   }
@@ -110,7 +121,30 @@ final class BackupView {
   }
 
   private Outlined outline(Kept view, List<byte[]> borders) {
-    return new Outlined(state.holdings.group(), view.summary, Stretches.between(borders));
+    byte[] summary = view.summary.length <= MOST_ANSWER_BYTES ? view.summary : new byte[0];
+    return new Outlined(state.holdings.group(), summary, Stretches.between(borders));
+  }
+
+  private static SummaryPiece pieceOf(byte[] summary, int offset) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(summary);
+    int from = Math.min(offset, summary.length);
+    return new SummaryPiece(
+        checksum.getValue(),
+        summary.length,
+        Arrays.copyOfRange(summary, from, from + Math.min(PIECE_BYTES, summary.length - from)));
+  }
+
+  /** A part may end with a record of many megabytes. The command asks again for those left out. */
+  static Copied firstOf(List<Part> parts) {
+    int count = 1;
+    for (long bytes = parts.get(0).page().length; count < parts.size(); count++) {
+      bytes += parts.get(count).page().length;
+      if (bytes > MOST_ANSWER_BYTES) {
+        break;
+      }
+    }
+    return new Copied(parts.subList(0, count));
   }
 
   private Part partOf(Kept view, Stretch stretch, Storage.Frozen records) {

@@ -33,6 +33,13 @@ final class BufferedCursor implements Storage.Cursor {
   }
 
   @Override
+  public void seekIn(byte[] prefix, byte[] target) {
+    database.seekIn(prefix, target);
+    takeLeast(buffered.ceilingEntry(target));
+    skipDeleted();
+  }
+
+  @Override
   public byte @Nullable [] key() {
     return key;
   }

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.reshape.Cargo;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class CargoScan implements Cargo.Scan {
   /** So many records take the target's log a few milliseconds. */
   private static final int MOST_ITEMS = 8192;
+
+  /** A page that keeps little may still read large records, and must not pass for a hung disk. */
+  private static final long LONGEST_PAGE_NANOS = Timing.SECOND_NANOS;
 
   private final Storage storage;
   private final Env env;
@@ -119,12 +123,14 @@ final class CargoScan implements Cargo.Scan {
     byte[] last = {};
     boolean takes = false;
     records.seek(from);
+    long endNanos = env.clock().nanos() + LONGEST_PAGE_NANOS;
     for (int passed = 0, bytes = 0; ; passed++, records.next()) {
       byte[] key = records.key();
       if (key == null
           || passed >= MOST_PASSED
           || items.size() >= MOST_ITEMS
-          || bytes >= Storage.PAGE_BYTES) {
+          || bytes >= Storage.PAGE_BYTES
+          || (passed > 0 && env.clock().nanos() >= endNanos)) {
         return new Sifted(Parcel.of(items), passed, key);
       }
       takes = isOfSameKey(key, last) ? takes : wanted.test(Records.keyOf(key));

@@ -1,8 +1,11 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.CopyIsDue;
+import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.SomeSettings;
 import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.StoreFacts;
 import dev.leasehold.store.HistorySetting;
@@ -32,6 +35,9 @@ final class CopiedSettings {
   /** What the coordinator was last told, until it says that it has logged that. */
   private @Nullable StoreFacts told;
 
+  /** The {@link HistoryTables#settingsNoted} at which all were last seen to be copied, or -1. */
+  private long allCopiedAt = -1;
+
   private record Held(List<HistorySetting> settings, Runnable answer) {}
 
   CopiedSettings(int shard, Resumption resumption, boolean hasCoordinator) {
@@ -56,23 +62,46 @@ final class CopiedSettings {
   }
 
   private boolean mustWait(HistorySetting setting) {
+    return isCopied && isUncopied(setting);
+  }
+
+  private boolean isUncopied(HistorySetting setting) {
     HistorySetting copy = copied.get(setting.table());
-    return isCopied
-        && setting.revision() > 0
-        && (copy == null || !copy.newer(setting).equals(copy));
+    return setting.revision() > 0 && (copy == null || !copy.newer(setting).equals(copy));
   }
 
   void answer(Caller caller, AskToCopy ask) {
-
+    boolean inPages =
+        resumption.hasManySettings() && caller.env().level(caller.address()).has(Level.V0_13);
+    if (inPages && (ask.heard() == 0 || !caller.address().equals(coordinator))) {
+      // This may be a rebuilt coordinator, which must be told everything.
+      copied.clear();
+      told = null;
+      allCopiedAt = -1;
+    }
     coordinator = caller.address();
     if (told != null && told.settingsDigest() == ask.copied()) {
       noteCopied(told);
     }
-    told = resumption.facts();
-    if (told.settingsDigest() == ask.copied()) {
-      noteCopied(told);
+    StoreFacts facts = inPages ? nextPage() : resumption.allFacts();
+    told = facts;
+    if (facts.settingsDigest() == ask.copied()) {
+      noteCopied(facts);
     }
-    caller.reply(new WaitsForCopy(resumption.describe(ask.heard())));
+    ShardIs answer = resumption.describe(facts, ask.heard());
+    caller.reply(
+        inPages && facts.settings().size() == Resumption.MOST_TOLD
+            ? new SomeSettings(answer)
+            : new WaitsForCopy(answer));
+  }
+
+  private StoreFacts nextPage() {
+    if (allCopiedAt == resumption.settingsNoted()) {
+      return resumption.factsWith(List.of());
+    }
+    StoreFacts page = resumption.facts(this::isUncopied);
+    allCopiedAt = page.settings().isEmpty() ? resumption.settingsNoted() : -1;
+    return page;
   }
 
   private void noteCopied(StoreFacts facts) {

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.replication.log.DamagedDiskException;
 import dev.leasehold.server.store.Families.Pin;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
@@ -69,7 +70,12 @@ final class Database implements AutoCloseable {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The task is itself the report of a failure.
   Database(
-      Path folder, boolean create, long bufferBytes, long cacheBytes, Consumer<Throwable> onFailure)
+      Path folder,
+      boolean create,
+      long bufferBytes,
+      long cacheBytes,
+      SlowDeleter deleter,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.folder = folder;
     this.options = new DatabaseOptions(create, bufferBytes, cacheBytes, new CompactionWatch());
@@ -88,7 +94,12 @@ final class Database implements AutoCloseable {
             names,
             bufferBytes / BUSY_PERIODS_IN_BUFFER);
     this.merges =
-        new FullMerges(rocks, families, names, e -> failedCompaction.complete(failure(e)));
+        new FullMerges(
+            rocks,
+            families,
+            names,
+            new ReplacedFiles(deleter),
+            e -> failedCompaction.complete(failure(e)));
     failedCompaction.thenAccept(
         failure -> {
           onFailure.accept(failure);
@@ -117,7 +128,8 @@ final class Database implements AutoCloseable {
     }
     all.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.shared));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    RocksDB database = RocksDB.open(options.whole, folder.toString(), all, handles);
+    RocksDB database =
+        OpenDatabases.open(() -> RocksDB.open(options.whole, folder.toString(), all, handles));
     for (int i = 0; i < periods.size(); i++) {
       opened.add(Family.of(periods.get(i), handles.get(i)));
     }
@@ -190,7 +202,13 @@ final class Database implements AutoCloseable {
   }
 
   private static boolean isIncomplete(RocksDBException e) {
-    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete;
+    return hasCode(e, Status.Code.Incomplete);
+  }
+
+  private static boolean hasCode(Exception e, Status.Code code) {
+    return e instanceof RocksDBException failure
+        && failure.getStatus() != null
+        && failure.getStatus().getCode() == code;
   }
 
   /** Writes records, of which an empty one is a deletion, and then deletes ranges. */
@@ -252,6 +270,16 @@ final class Database implements AutoCloseable {
    * deleted ones lie in the way. Returns whether it came to the end.
    */
   boolean forFewKeys(Range range, Predicate<byte[]> goOn) {
+    try {
+      return forFewKeys(rocks, range, goOn);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The same for the part of any range that is in the shared family. */
+  static boolean forFewKeys(RocksDB rocks, Range range, Predicate<byte[]> goOn)
+      throws RocksDBException {
     try (Slice end = new Slice(range.to);
         ReadOptions reading =
             new ReadOptions().setIterateUpperBound(end).setMaxSkippableInternalKeys(MOST_SKIPPED);
@@ -267,7 +295,7 @@ final class Database implements AutoCloseable {
       if (isIncomplete(e)) {
         return false;
       }
-      throw failure(e);
+      throw e;
     }
   }
 
@@ -317,6 +345,7 @@ final class Database implements AutoCloseable {
 
   /** Makes a new folder that holds the database, mostly as hard links, and returns it. */
   Path checkpoint(Path target) {
+    merges.wantsSnapshot = false;
     flush();
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
@@ -331,16 +360,19 @@ final class Database implements AutoCloseable {
     if (rocks.isOwningHandle()) {
       merges.close();
       families.close();
-      rocks.close();
+      OpenDatabases.close(rocks);
       options.close();
     }
   }
 
   private UncheckedIOException failure(Exception e) {
+    boolean damaged = hasCode(e, Status.Code.Corruption);
+    String found =
+        "The store's database in %s %s: %s"
+            .formatted(folder, damaged ? "is damaged" : "failed", e.getMessage());
     return failedCompaction.getNow(
         new UncheckedIOException(
-            new IOException(
-                "The store's database in " + folder + " failed: " + e.getMessage(), e)));
+            damaged ? new DamagedDiskException(found, e) : new IOException(found, e)));
   }
 
   /**

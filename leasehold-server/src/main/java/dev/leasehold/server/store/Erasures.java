@@ -6,9 +6,11 @@ import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +40,53 @@ final class Erasures implements Keeper {
   @Tag(200)
   record Scrub(long mapVersion, List<byte[]> records, List<Entry> marks) implements Message {}
 
-  /** A step, and the mark whose records did not all fit into it. */
-  private record Found(Scrub step, @Nullable Entry unfinished) {
-    /** Returns where the search for a mark's records goes on. */
-    byte[] after(Entry mark) {
-      return unfinished != null
-              && Arrays.equals(mark.key(), unfinished.key())
-              && Arrays.equals(mark.value(), unfinished.value())
-          ? step.records.get(step.records.size() - 1)
-          : new byte[0];
+  /** The search for what the first few marks hide, which may take many steps. */
+  private static final class Round {
+    private final List<ErasedSearch> searches;
+    private final RangeMap map;
+    private final int shard;
+
+    /**
+     * Null until the first step, which sees the records as they were when the searches were made.
+     */
+    private @Nullable Queue<Entry> marks;
+
+    /** The last record of the first mark that an earlier step has erased. */
+    private byte[] after = {};
+
+    Round(ShardState state) {
+      this.searches = state.keepers.stream().map(Keeper::searchErased).toList();
+      this.map = state.holdings.map();
+      this.shard = state.holdings.group();
+    }
+
+    Scrub nextStep(Storage.Cursor cursor) {
+      if (marks == null) {
+        marks = new ArrayDeque<>(marks(cursor, key -> map.groupOf(key) == shard));
+      }
+      Scrub step = new Scrub(map.version(), new ArrayList<>(), new ArrayList<>());
+      while (!marks.isEmpty() && addHidden(cursor, marks.element(), step.records)) {
+        step.marks.add(marks.remove());
+        after = new byte[0];
+      }
+      return step;
+    }
+
+    /** Returns whether the step had room for all that a mark hides. */
+    private boolean addHidden(Storage.Cursor cursor, Entry mark, List<byte[]> records) {
+      Key key = Records.keyOf(mark.key());
+      int before = records.size();
+      for (ErasedSearch search : searches) {
+        if (!search.add(cursor, key, Records.numberIn(mark.value()), after, records)) {
+          after = records.size() > before ? records.get(records.size() - 1) : after;
+          return false;
+        }
+      }
+      return true;
+    }
+
+    boolean isUnfinished() {
+      return marks != null && !marks.isEmpty();
     }
   }
 
@@ -111,52 +151,28 @@ final class Erasures implements Keeper {
         });
   }
 
-  private void scrub(Leading leading, @Nullable Found last) {
+  private void scrub(Leading leading, @Nullable Round unfinished) {
     scrubbing =
         !leading.proposals.isFull() && !state.storage.congested() && !state.holdings.isSealed();
     mayHaveCome = !scrubbing;
     if (scrubbing) {
-      List<ErasedSearch> searches = state.keepers.stream().map(Keeper::searchErased).toList();
-      RangeMap map = state.holdings.map();
-      int shard = state.holdings.group();
+      Round round = unfinished == null ? new Round(state) : unfinished;
       Tasks.then(
-          state.storage.read(cursor -> search(cursor, searches, map, shard, last)),
-          leading.env,
-          found -> propose(leading, found));
+          state.storage.read(round::nextStep), leading.env, step -> propose(leading, round, step));
     }
   }
 
-  private void propose(Leading leading, Found found) {
+  private void propose(Leading leading, Round round, Scrub step) {
     if (!leading.isCurrent.getAsBoolean()) {
       return;
     }
-    if (found.step.records.isEmpty() && found.step.marks.isEmpty()) {
+    if (step.records.isEmpty() && step.marks.isEmpty() && !round.isUnfinished()) {
       scrubbing = false;
     } else {
       leading.proposals.propose(
-          found.step, outcome -> scrub(leading, outcome.accepted() ? found : null));
+          step,
+          outcome -> scrub(leading, outcome.accepted() && round.isUnfinished() ? round : null));
     }
-  }
-
-  private static Found search(
-      Storage.Cursor cursor,
-      List<ErasedSearch> searches,
-      RangeMap map,
-      int shard,
-      @Nullable Found last) {
-    Scrub step = new Scrub(map.version(), new ArrayList<>(), new ArrayList<>());
-    for (Entry mark : marks(cursor, key -> map.groupOf(key) == shard)) {
-      Key key = Records.keyOf(mark.key());
-      byte[] after = last == null ? new byte[0] : last.after(mark);
-      int before = step.records.size();
-      for (ErasedSearch search : searches) {
-        if (!search.add(cursor, key, Records.numberIn(mark.value()), after, step.records)) {
-          return new Found(step, step.records.size() > before ? mark : null);
-        }
-      }
-      step.marks.add(mark);
-    }
-    return new Found(step, null);
   }
 
   private static List<Entry> marks(Storage.Cursor cursor, Predicate<Key> own) {

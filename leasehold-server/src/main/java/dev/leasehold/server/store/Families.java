@@ -53,6 +53,8 @@ final class Families implements AutoCloseable {
    */
   private static final int TOO_LARGE_TO_MOVE = 8;
 
+  private static final int FEW_RECORDS = 256;
+
   private final RocksDB rocks;
   private final DatabaseOptions options;
   private final long busyBytes;
@@ -253,7 +255,27 @@ final class Families implements AutoCloseable {
       expired.addAll(whole);
     }
     sharedBytes.subMap(range.from(), range.to()).clear();
-    deleteIn(map().shared, range);
+    if (!deleteFewShared(range)) {
+      deleteIn(map().shared, range);
+    }
+  }
+
+  /**
+   * Deletes a range's records one by one, and returns false if they are too many. Each deletion of
+   * a range slows reads and soon forces a flush, and there may be one for each of many small
+   * topics.
+   */
+  private boolean deleteFewShared(Range range) throws RocksDBException {
+    List<byte[]> keys = new ArrayList<>();
+    if (!Database.forFewKeys(rocks, range, key -> keys.add(key) && keys.size() <= FEW_RECORDS)) {
+      return false;
+    }
+    for (byte[] key : keys) {
+      batch.delete(map().shared, key);
+      unflushed.add(map().shared);
+    }
+    writeBatch();
+    return true;
   }
 
   private void deleteIn(ColumnFamilyHandle family, Range range) throws RocksDBException {

@@ -33,8 +33,17 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
 
   private @Nullable Stretch at;
 
+  /** The stretch of the last {@link #seekIn}, after which the cursor ends. */
+  private @Nullable Stretch ofPrefix;
+
   /** Its bound keeps the iterator from passing over the deleted records of later stretches. */
-  private record Stretch(byte[] end, Slice bound, ReadOptions options, RocksIterator records) {}
+  private record Stretch(byte[] end, Slice bound, ReadOptions options, RocksIterator records) {
+    void close() {
+      records.close();
+      options.close();
+      bound.close();
+    }
+  }
 
   FamilyCursor(
       RocksDB rocks,
@@ -60,20 +69,41 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
     }
   }
 
+  @Override
+  public void seekIn(byte[] prefix, byte[] key) {
+    byte[] to = lesser(Database.Range.startingWith(prefix).to(), end);
+    at = null;
+    if (ofPrefix != null) {
+      ofPrefix.close();
+      ofPrefix = null;
+    }
+    if (Arrays.compareUnsigned(key, to) < 0) {
+      Stretch stretch = open(prefix, to);
+      ofPrefix = stretch;
+      stretch.records.seek(key);
+      at = hasEnded(stretch) ? null : stretch;
+    }
+  }
+
   private Stretch stretchAt(byte[] key) {
     byte[] change = pin.map.endOfStretch(key);
     return stretches.computeIfAbsent(
-        change == null || Arrays.compareUnsigned(end, change) < 0 ? end : change,
-        to -> {
-          Slice bound = new Slice(to);
-          ReadOptions options =
-              new ReadOptions()
-                  .setFillCache(fillsCache)
-                  .setReadaheadSize(fillsCache ? 0 : PASS_READ_BYTES)
-                  .setIterateUpperBound(bound)
-                  .setSnapshot(pin.snapshot);
-          return new Stretch(to, bound, options, rocks.newIterator(pin.map.handleOf(key), options));
-        });
+        change == null ? end : lesser(change, end), to -> open(key, to));
+  }
+
+  private static byte[] lesser(byte[] one, byte[] other) {
+    return Arrays.compareUnsigned(one, other) < 0 ? one : other;
+  }
+
+  private Stretch open(byte[] key, byte[] to) {
+    Slice bound = new Slice(to);
+    ReadOptions options =
+        new ReadOptions()
+            .setFillCache(fillsCache)
+            .setReadaheadSize(fillsCache ? 0 : PASS_READ_BYTES)
+            .setIterateUpperBound(bound)
+            .setSnapshot(pin.snapshot);
+    return new Stretch(to, bound, options, rocks.newIterator(pin.map.handleOf(key), options));
   }
 
   private boolean hasEnded(Stretch stretch) {
@@ -104,7 +134,7 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
     Stretch stretch = Objects.requireNonNull(at);
     stretch.records.next();
     if (hasEnded(stretch)) {
-      seek(stretch.end);
+      seek(stretch.equals(ofPrefix) ? end : stretch.end);
     }
   }
 
@@ -126,10 +156,9 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
 
   @Override
   public void close() {
-    for (Stretch stretch : stretches.values()) {
-      stretch.records.close();
-      stretch.options.close();
-      stretch.bound.close();
+    stretches.values().forEach(Stretch::close);
+    if (ofPrefix != null) {
+      ofPrefix.close();
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -43,37 +45,78 @@ final class FullMerges implements AutoCloseable {
   /** Late records do not have a closed period merged again until they are this much of it. */
   private static final int LATE_PERCENT = 10;
 
+  /**
+   * A merge waits while it would make the replaced files that snapshots keep more than this share
+   * of the database. One merge alone never waits.
+   */
+  private static final int MOST_REPLACED_PERCENT = 12;
+
+  /** How often it looks whether those files have gone. */
+  private static final Duration WAIT_GAP = Duration.ofMillis(250);
+
+  /**
+   * A new snapshot frees nothing while a follower copies the old one, so it asks again this late.
+   */
+  private static final Duration ASK_GAP = Duration.ofMinutes(1);
+
+  /** Whether a snapshot keeps files that a merge has replaced, and no newer one has been begun. */
+  volatile boolean wantsSnapshot;
+
+  private final ReplacedFiles replaced;
   private final RocksDB rocks;
   private final Families families;
   private final Set<String> names;
   private final Consumer<Exception> onFailure;
   private final long startNanos = Clock.SYSTEM.nanos();
+  private long checkedNanos = startNanos;
+  private long askedNanos = startNanos;
+  private boolean isWaiting;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           task -> new Thread(task, "leasehold-store-merges"));
 
   /** Takes the names of the families that have not been dropped, which go on changing. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.
-  FullMerges(RocksDB rocks, Families families, Set<String> names, Consumer<Exception> onFailure) {
+  FullMerges(
+      RocksDB rocks,
+      Families families,
+      Set<String> names,
+      ReplacedFiles replaced,
+      Consumer<Exception> onFailure) {
+    this.replaced = replaced;
     this.rocks = rocks;
     this.families = families;
     this.names = names;
     this.onFailure = onFailure;
     thread.scheduleWithFixedDelay(
-        () -> run(Clock.SYSTEM.nanos() - startNanos >= QUIET_START.toNanos()),
-        CHECK_GAP.toMillis(),
-        CHECK_GAP.toMillis(),
-        TimeUnit.MILLISECONDS);
+        this::runIfDue, WAIT_GAP.toMillis(), WAIT_GAP.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized void runIfDue() {
+    long now = Clock.SYSTEM.nanos();
+    if (now - checkedNanos >= CHECK_GAP.toNanos()
+        || (isWaiting && !wantsSnapshot && now - askedNanos < CHECK_GAP.toNanos())) {
+      checkedNanos = now;
+      run(now - startNanos >= QUIET_START.toNanos());
+    }
   }
 
   /** Makes the merges that are due, with or without those for the files' age. */
   synchronized void run(boolean byAge) {
     try {
       Set<String> done = new HashSet<>();
+      boolean merged = false;
       while (!thread.isShutdown() && mergeNext(byAge, done)) {
         LOG.debug("Merged {}", done);
+        merged = true;
       }
-    } catch (RocksDBException | RuntimeException e) {
+      isWaiting = replaced.keptBytes() > 0;
+      long now = Clock.SYSTEM.nanos();
+      if (isWaiting && (merged || now - askedNanos >= ASK_GAP.toNanos())) {
+        askedNanos = now;
+        wantsSnapshot = true;
+      }
+    } catch (RocksDBException | IOException | RuntimeException e) {
       if (!thread.isShutdown()) {
         onFailure.accept(e);
       }
@@ -81,7 +124,7 @@ final class FullMerges implements AutoCloseable {
   }
 
   /** It holds the families anew for each merge, so that expired ones do not wait for all merges. */
-  private boolean mergeNext(boolean byAge, Set<String> done) throws RocksDBException {
+  private boolean mergeNext(boolean byAge, Set<String> done) throws RocksDBException, IOException {
     try (Families.Pin held = families.hold()) {
       List<Family> all = List.copyOf(held.map.all());
       for (int i = 0; i < all.size(); i++) {
@@ -94,16 +137,34 @@ final class FullMerges implements AutoCloseable {
         if (((slowsLookUps && isScattered(family.handle()))
                 || (byAge && isOverdue(family.handle())))
             && done.add(family.name())) {
-          merge(family);
-          return true;
+          boolean fits = hasRoomFor(family.handle(), held.map);
+          if (fits) {
+            merge(family);
+          }
+          return fits;
         }
       }
-      if (byAge && isOverdue(held.map.shared) && done.add("")) {
+      if (byAge
+          && isOverdue(held.map.shared)
+          && done.add("")
+          && hasRoomFor(held.map.shared, held.map)) {
         merge(held.map.shared);
         return true;
       }
       return false;
     }
+  }
+
+  private boolean hasRoomFor(ColumnFamilyHandle family, FamilyMap map) throws IOException {
+    long keptBytes = replaced.keptBytes();
+    long allBytes =
+        bytesOf(map.shared) + map.all().stream().mapToLong(each -> bytesOf(each.handle())).sum();
+    return keptBytes == 0
+        || (keptBytes + bytesOf(family)) * 100 <= allBytes * MOST_REPLACED_PERCENT;
+  }
+
+  private long bytesOf(ColumnFamilyHandle family) {
+    return rocks.getColumnFamilyMetaData(family).size();
   }
 
   /** A look-up asks a filter in each sorted run, and a read of history unpacks a block of each. */
@@ -138,7 +199,7 @@ final class FullMerges implements AutoCloseable {
         && Math.abs(Clock.SYSTEM.wallMillis() - writtenMillis) >= age.toMillis();
   }
 
-  private void merge(Family family) throws RocksDBException {
+  private void merge(Family family) throws RocksDBException, IOException {
     try {
       merge(family.handle());
     } catch (RocksDBException | IllegalArgumentException e) {
@@ -149,10 +210,16 @@ final class FullMerges implements AutoCloseable {
     }
   }
 
-  private void merge(ColumnFamilyHandle family) throws RocksDBException {
+  private void merge(ColumnFamilyHandle family) throws RocksDBException, IOException {
+    replaced.add(pathsOf(family));
     try (CompactRangeOptions merging = new CompactRangeOptions()) {
       rocks.compactRange(family, null, null, merging.setExclusiveManualCompaction(false));
     }
+    replaced.remove(pathsOf(family));
+  }
+
+  private List<Path> pathsOf(ColumnFamilyHandle family) {
+    return filesOf(family).stream().map(file -> Path.of(file.path(), file.fileName())).toList();
   }
 
   /** Ends all of the database's background work. */

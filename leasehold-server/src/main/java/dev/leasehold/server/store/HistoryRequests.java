@@ -47,7 +47,8 @@ final class HistoryRequests {
   void takeOn() {
     leading.onRead(ReadHistory.class, (caller, read) -> read(caller, read.query()));
     leading.onQuery(
-        ListHistory.class, (caller, list) -> answer(caller, list.map(), tables.settings()));
+        ListHistory.class,
+        (caller, list) -> answer(caller, list.map(), tables.settings().toList()));
     leading.onChange(LoadHistory.class, this::load);
     leading.onChange(KeepHistory.class, this::keep);
     leading.onChange(
@@ -60,7 +61,9 @@ final class HistoryRequests {
         request,
         outcome ->
             leading.copiedSettings.await(
-                caller, tables.settings(), () -> caller.verdict(outcome.accepted())));
+                caller,
+                request.tables().settings().toList(),
+                () -> caller.verdict(outcome.accepted())));
   }
 
   private void keep(Caller caller, KeepHistory request) {
@@ -138,7 +141,7 @@ final class HistoryRequests {
       HistorySearch.Found found) {
     return new HistoryRead(
         new HistoryQuery.Page(setting, horizonMillis, reading, found.records(), found.more()),
-        tables.inUse());
+        tables.mayHaveRecords());
   }
 
   /** Logs one step after another, and answers when a search finds no mention. */
@@ -155,7 +158,7 @@ final class HistoryRequests {
           if (caller.correctMap(request.map(), state.holdings)) {
             return null;
           }
-          List<TableHistory.Extent> all = tables.extents();
+          List<TableHistory.Extent> all = tables.histories();
           Predicate<Key> own = key -> request.map().groupOf(key) == state.holdings.group();
           return new RangeReads.Work(
               HistorySearch.wantedForBlank(all, request.erased()),

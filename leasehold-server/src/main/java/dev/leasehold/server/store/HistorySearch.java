@@ -18,6 +18,9 @@ final class HistorySearch {
   /** Each costs every replica a read of the database, on its role's thread. */
   private static final int MOST_MENTIONS = 128;
 
+  /** The search for an erased key's records holds up the store's only writer. */
+  private static final int MOST_READ_BYTES = 16 << 20;
+
   private final Storage.Cursor cursor;
 
   HistorySearch(Storage.Cursor cursor) {
@@ -57,7 +60,7 @@ final class HistorySearch {
     long bytes = 0;
     for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(table.setting(), period, name);
-      cursor.seek(HistoryLayout.filedKey(table.setting(), period, name, newest));
+      cursor.seekIn(prefix, HistoryLayout.filedKey(table.setting(), period, name, newest));
       for (byte[] key = cursor.keyIn(prefix); key != null; key = cursor.nextIn(prefix)) {
         long version = Place.of(key).version();
         if (version < erasedAt) {
@@ -82,7 +85,7 @@ final class HistorySearch {
 
   private long erasedAt(Key key) {
     byte[] mark = ErasureMarks.of(key);
-    cursor.seek(mark);
+    cursor.seekIn(mark, mark);
     return cursor.keyIn(mark) == null ? 0 : Records.numberIn(cursor.value());
   }
 
@@ -97,7 +100,7 @@ final class HistorySearch {
     for (TableHistory.Extent table : tables) {
       for (long period : table.periods()) {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
-        cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
+        cursor.seekIn(prefix, Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
         for (byte[] key = cursor.keyIn(prefix); key != null; key = cursor.nextIn(prefix)) {
           if (Records.numberIn(cursor.value()) <= upToLife && own.test(Place.of(key).key())) {
             step.mentions().add(key);
@@ -117,16 +120,19 @@ final class HistorySearch {
    */
   boolean addOlder(TableHistory.Extent table, String name, long erasedAt, List<byte[]> keys) {
     HistorySetting setting = table.setting();
+    long bytes = 0;
     for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(setting, period, name);
-      cursor.seek(HistoryLayout.filedKey(setting, period, name, erasedAt - 1));
+      cursor.seekIn(prefix, HistoryLayout.filedKey(setting, period, name, erasedAt - 1));
       for (byte[] key = cursor.keyIn(prefix); key != null; key = cursor.nextIn(prefix)) {
-        if (keys.size() >= Erasures.MOST_DELETED) {
+        if (keys.size() >= Erasures.MOST_DELETED || bytes >= MOST_READ_BYTES) {
           return false;
         }
         long version = Place.of(key).version();
+        byte[] filed = cursor.value();
+        bytes += filed.length;
         keys.add(key);
-        Filed.of(cursor.value(), version)
+        Filed.of(filed, version)
             .forEachMentioned(
                 partner ->
                     keys.add(

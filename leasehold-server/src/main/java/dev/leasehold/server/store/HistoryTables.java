@@ -7,10 +7,16 @@ import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,12 @@ final class HistoryTables {
   /** By the name of the table, or of the feed. */
   private final Map<String, TableHistory> tables = new LinkedHashMap<>();
 
+  /**
+   * All but the topics that have never been given a setting. Those can be very many, and what is
+   * asked often must not visit them.
+   */
+  private final Map<String, TableHistory> configured = new LinkedHashMap<>();
+
   /** Those of them that are feeds of changes, by their tables' names. */
   private final Map<String, TableHistory> changes = new HashMap<>();
 
@@ -43,6 +55,8 @@ final class HistoryTables {
 
   private Arrivals arrivals = new Arrivals();
 
+  private long settingsNoted;
+
   /** Whether periods have come that may have been open in the time which a leader is counting. */
   private boolean hasMerged;
 
@@ -52,6 +66,11 @@ final class HistoryTables {
    */
   boolean inUse() {
     return !tables.isEmpty();
+  }
+
+  /** The same, but for indexes, whose settings keep nothing. */
+  boolean mayHaveRecords() {
+    return tables.size() > indexes.size();
   }
 
   boolean hasLosses() {
@@ -64,15 +83,36 @@ final class HistoryTables {
   }
 
   /** Returns the settings that members have made. */
-  List<HistorySetting> settings() {
-    return tables.values().stream()
-        .map(TableHistory::setting)
-        .filter(s -> s.revision() > 0)
-        .toList();
+  Stream<HistorySetting> settings() {
+    return configured.values().stream().map(TableHistory::setting).filter(s -> s.revision() > 0);
+  }
+
+  /** Returns a number that rises whenever those may have changed. It is not replicated. */
+  long settingsNoted() {
+    return settingsNoted;
   }
 
   boolean keepsAny() {
-    return allKept().stream().anyMatch(table -> !Feeds.isFeed(table.setting().table()));
+    return keptHistories().findAny().isPresent();
+  }
+
+  private Stream<TableHistory> keptHistories() {
+    return configured.values().stream()
+        .filter(table -> table.setting().isOn() && !Feeds.isFeed(table.setting().table()));
+  }
+
+  /** Returns the length of the shortest period of any history or feed that is on. */
+  OptionalLong shortestPeriodMillis() {
+    return Stream.concat(configured.values().stream(), Stream.ofNullable(anyPlainTopic()))
+        .filter(table -> table.setting().isOn())
+        .mapToLong(TableHistory::periodMillis)
+        .min();
+  }
+
+  private @Nullable TableHistory anyPlainTopic() {
+    return tables.size() > configured.size()
+        ? new TableHistory(Feeds.firstSetting(Feeds.eventsOf("")))
+        : null;
   }
 
   /** Returns the name of a table's feed of changes, if that is on. */
@@ -96,18 +136,35 @@ final class HistoryTables {
     return indexes;
   }
 
-  List<TableHistory> all() {
-    return List.copyOf(tables.values());
+  Collection<TableHistory> all() {
+    return Collections.unmodifiableCollection(tables.values());
   }
 
-  /** Returns a table's state, in order to change it. */
+  /** Returns a table's state, in order to file in it. */
   TableHistory open(String table) {
     TableHistory known = tables.get(table);
     return known == null ? add(of(table)) : known;
   }
 
+  /** Lets a table take up a setting or a state, and returns what that says. */
+  boolean change(String name, Predicate<TableHistory> change) {
+    TableHistory table = open(name);
+    boolean answer = change.test(table);
+    noteSetting(table);
+    return answer;
+  }
+
+  private void noteSetting(TableHistory table) {
+    HistorySetting setting = table.setting();
+    if (!setting.isOn() || !setting.equals(Feeds.firstSetting(setting.table()))) {
+      configured.put(setting.table(), table);
+      settingsNoted++;
+    }
+  }
+
   private TableHistory add(TableHistory table) {
     tables.put(table.setting().table(), table);
+    noteSetting(table);
     String source = Feeds.tableOf(table.setting().table());
     if (source != null) {
       changes.put(source, table);
@@ -122,8 +179,9 @@ final class HistoryTables {
     return tables.values().stream().filter(table -> table.setting().isOn()).toList();
   }
 
-  List<TableHistory.Extent> extents() {
-    return allKept().stream().map(TableHistory::extent).toList();
+  /** Returns where the records of the tables that keep their history are. */
+  List<TableHistory.Extent> histories() {
+    return keptHistories().map(TableHistory::extent).toList();
   }
 
   void age(Age step, long shardMillis) {
@@ -180,9 +238,34 @@ final class HistoryTables {
 
   /** Takes up all but the other's arrivals, which hold only for its own keys and cluster. */
   void merge(HistoryTables other) {
-    other.tables.forEach((name, table) -> open(name).merge(table));
+    other.tables.values().forEach(this::merge);
     hasMerged |= other.inUse();
     lastSerial = Math.max(lastSerial, other.lastSerial);
+  }
+
+  void merge(TableHistory other) {
+    TableHistory table = open(other.setting().table());
+    table.merge(other);
+    noteSetting(table);
+  }
+
+  /** Returns a copy that has only these of its tables. */
+  HistoryTables withOnly(Collection<TableHistory> some) {
+    HistoryTables part = new HistoryTables();
+    some.forEach(part::merge);
+    part.lastSerial = lastSerial;
+    part.arrivals = arrivals;
+    return part;
+  }
+
+  /** Takes as many tables from a queue as suit one message, and at least one. */
+  static List<TableHistory> pageOf(Queue<TableHistory> left) {
+    List<TableHistory> page = new ArrayList<>();
+    for (long bytes = 0; bytes < Storage.PAGE_BYTES && !left.isEmpty(); ) {
+      bytes += left.element().mostBytes();
+      page.add(left.remove());
+    }
+    return page;
   }
 
   static void put(Buffer out, HistoryTables history) {

@@ -40,9 +40,9 @@ final class HistoryUpkeep {
   /** A shard whose feeds are all off goes on ageing, since that keeps its serials up to date. */
   private long ageGapMillis() {
     boolean hasFiled = state.summary.history.arrivals().newestMember() != 0;
-    return state.summary.history.allKept().stream()
-        .mapToLong(table -> Math.min(LONGEST_AGE_GAP_MILLIS, table.periodMillis() / AGES_IN_PERIOD))
-        .min()
+    return state.summary.history.shortestPeriodMillis().stream()
+        .map(millis -> Math.min(LONGEST_AGE_GAP_MILLIS, millis / AGES_IN_PERIOD))
+        .findAny()
         .orElse(hasFiled ? LONGEST_AGE_GAP_MILLIS : Long.MAX_VALUE);
   }
 

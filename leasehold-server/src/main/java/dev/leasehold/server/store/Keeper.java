@@ -111,14 +111,17 @@ interface Keeper {
     return List.of();
   }
 
-  /** Finds an erased key's older records. It runs off the role's thread. */
+  /**
+   * Finds an erased key's older records. It runs off the role's thread, and is asked about one key
+   * until it has found all.
+   */
   @FunctionalInterface
   interface ErasedSearch {
     /**
      * Adds the keys of as many records from before a version as suit one step of the log, and
      * returns whether that was all.
      *
-     * @param after the last one that was erased in the step before, or empty
+     * @param after the last one that has been erased in an earlier step, or empty
      */
     boolean add(Storage.Cursor cursor, Key key, long version, byte[] after, List<byte[]> found);
   }

@@ -11,10 +11,12 @@ import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.Fence;
+import dev.leasehold.server.fence.FenceMessages.Regain;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -53,6 +55,7 @@ final class Leader implements Leadership {
   final ReplicaComparison comparison;
   private final Env env;
   private final ShardState state;
+  private final ReplicatedLog<?> log;
   private final boolean hasCoordinator;
 
   private final Proposals proposals;
@@ -65,6 +68,9 @@ final class Leader implements Leadership {
 
   /** A large commit is slow enough to be sent again, and its copies would make it slower still. */
   private final Set<Caller> largeInLog = new HashSet<>();
+
+  /** Those whose commit or claim waits for a lock. The one copy that is parked answers them. */
+  private final Set<Caller> parked = new HashSet<>();
 
   private final Queries queries;
   private final RowReads rowReads;
@@ -91,6 +97,7 @@ final class Leader implements Leadership {
     this.hasCoordinator = hasCoordinator;
     this.env = env;
     this.state = state;
+    this.log = log;
 
     this.rpc = rpc;
     // A shard is removed only once it owes no outcome, so whatever it is asked about was aborted.
@@ -150,7 +157,8 @@ final class Leader implements Leadership {
     if (request instanceof Fence
         || request instanceof AskShard
         || request instanceof AskToCopy
-        || request instanceof Resume) {
+        || request instanceof Resume
+        || request instanceof Regain) {
       fence(caller, request);
     } else if (awaitsFence() && !(request instanceof Survey)) {
       caller.busy();
@@ -228,10 +236,13 @@ final class Leader implements Leadership {
       proposals.propose(request, outcome -> caller.reply(state.describeFence()));
     } else if (request instanceof Resume order) {
       resumption.resume(caller, order);
+    } else if (request instanceof Regain order) {
+      resumption.regain(caller, order);
     } else if (request instanceof AskToCopy ask) {
       queries.add(caller, () -> copiedSettings.answer(caller, ask));
     } else if (request instanceof AskShard) {
-      queries.add(caller, () -> caller.reply(resumption.describe(0)));
+      queries.add(
+          caller, () -> caller.reply(resumption.describe(resumption.facts(each -> true), 0)));
     }
   }
 
@@ -264,6 +275,11 @@ final class Leader implements Leadership {
   }
 
   @Override
+  public boolean takesFloors() {
+    return log.level().has(Level.V0_13);
+  }
+
+  @Override
   public void settle(Predicate<Key> keys) {
     state.attemptsOn(keys).forEach(lockWaits::resolve);
   }
@@ -286,7 +302,7 @@ final class Leader implements Leadership {
     Summary summary = state.summary;
     return summary.backup == 0
         && summary.resumedHistory == 0
-        && !summary.history.settings().isEmpty();
+        && summary.history.settings().findAny().isPresent();
   }
 
   private void turnAway(Caller caller) {
@@ -337,7 +353,7 @@ final class Leader implements Leadership {
   private void write(Caller caller, Message request, Commit commit) {
     long bytes = Attempts.bytesIn(commit);
     boolean large = bytes >= LARGE_BYTES;
-    if (large && !largeInLog.add(caller)) {
+    if ((!parked.isEmpty() && parked.contains(caller)) || (large && !largeInLog.add(caller))) {
       return;
     }
     proposals.propose(
@@ -362,7 +378,13 @@ final class Leader implements Leadership {
   }
 
   private void retryAfter(Attempt blocker, Caller caller, Message request, long bytes) {
-    if (!lockWaits.parkStep(blocker, bytes, () -> handle(caller, request))) {
+    Runnable retry =
+        () -> {
+          parked.remove(caller);
+          handle(caller, request);
+        };
+    if (parked.add(caller) && !lockWaits.parkStep(blocker, bytes, retry)) {
+      parked.remove(caller);
       caller.busy();
     }
   }

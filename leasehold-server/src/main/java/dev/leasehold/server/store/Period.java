@@ -3,8 +3,6 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Feeds;
-import java.util.Arrays;
-import java.util.List;
 
 /** What a shard knows of one of a {@link TableHistory}'s periods. */
 final class Period {
@@ -50,18 +48,28 @@ final class Period {
     return both;
   }
 
+  /** Returns the most bytes that {@link #put} can write. */
+  int mostBytes() {
+    return 2 * Long.BYTES + 1 + 10 * lastSerials.length;
+  }
+
   static void put(Buffer out, Period period) {
     out.writeLong(period.ageMillis).writeLong(period.newestMillis);
-    Wire.putList(out, Arrays.stream(period.lastSerials).boxed().toList(), Wire::putNumber);
+    Wire.putNumber(out, period.lastSerials.length);
+    for (long serial : period.lastSerials) {
+      Wire.putNumber(out, serial);
+    }
   }
 
   static Period get(Buffer in) {
     Period period = new Period();
     period.ageMillis = in.readLong();
     period.newestMillis = in.readLong();
-    List<Long> serials = Wire.getList(in, Wire::getNumber);
-    for (int part = 0; part < Math.min(serials.size(), Feeds.PARTS); part++) {
-      period.raiseSerial(part, serials.get(part));
+    for (int part = 0, parts = Wire.getCount(in); part < parts; part++) {
+      long serial = Wire.getNumber(in);
+      if (part < Feeds.PARTS) {
+        period.raiseSerial(part, serial);
+      }
     }
     return period;
   }

@@ -18,10 +18,12 @@ import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
 
@@ -74,7 +76,12 @@ final class Restore {
     }
     load(unfinished, shard -> new Load(origin.id(), List.of(), Load.Stage.ADD, 0, 0));
     if (checked.floors().hasAttached()) {
-      load(unfinished, shard -> new LoadHistory(origin.id(), checked.floors().history));
+      HistoryTables tables = checked.floors().history;
+      Queue<TableHistory> left = new ArrayDeque<>(tables.all());
+      do {
+        Message page = new LoadHistory(origin.id(), tables.withOnly(HistoryTables.pageOf(left)));
+        load(unfinished, shard -> page);
+      } while (!left.isEmpty());
     }
     // A backup that 0.3.0 wrote holds patches.
     WholeRows wholeRows = new WholeRows();

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RocksStorage implements Storage {
   private static final byte[] DELETED = {};
+  private static final int LEAST_RANGES_IN_TASK = 10_000;
+  private static final int MOST_TASKS_OF_RANGES = 64;
 
   private final Path folder;
   private final long bufferBytes;
@@ -68,7 +71,7 @@ public final class RocksStorage implements Storage {
       Stream.of(Index.values()).map(index -> new SortedReads(index, buffer, threads)).toList();
   private final GroupReads groups = new GroupReads(buffer, threads);
   private final List<Database.Range> expired = new ArrayList<>();
-  private Database database;
+  private volatile Database database;
   private long checkpoints;
 
   /** How much of the buffer the backlog has been told of. */
@@ -89,14 +92,23 @@ public final class RocksStorage implements Storage {
     this.resident = new ResidentRows(ThreadLocalRandom.current().nextLong(), rowsBytes);
     Folders.delete(folder);
     NativeLibrary.load(Files.createDirectories(folder));
-    this.database =
-        new Database(
-            Files.createDirectories(databaseFolder()),
-            true,
-            bufferBytes,
-            Database.CACHE_BYTES,
-            failure::completeExceptionally);
     this.deleter = new SlowDeleter(folder.resolve("links"));
+    try {
+      this.database = open(true);
+    } catch (IOException e) {
+      deleter.close();
+      throw e;
+    }
+  }
+
+  private Database open(boolean create) throws IOException {
+    return new Database(
+        Files.createDirectories(databaseFolder()),
+        create,
+        bufferBytes,
+        Database.CACHE_BYTES,
+        deleter,
+        failure::completeExceptionally);
   }
 
   private Path databaseFolder() {
@@ -190,9 +202,21 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
-    expire(from, to);
+    deleteRanges(List.of(new Database.Range(from, to)));
+  }
+
+  @Override
+  public void deleteRanges(List<Database.Range> ranges) {
+    if (ranges.isEmpty()) {
+      return;
+    }
     prefetcher.outdateAll();
-    freeze(false);
+    // The worker takes each share as a task of its own, so that none passes for a hung disk.
+    int share = Math.max(LEAST_RANGES_IN_TASK, ranges.size() / MOST_TASKS_OF_RANGES + 1);
+    for (int from = 0; from < ranges.size(); from += share) {
+      expired.addAll(ranges.subList(from, Math.min(ranges.size(), from + share)));
+      freeze(false);
+    }
   }
 
   @Override
@@ -214,6 +238,11 @@ public final class RocksStorage implements Storage {
   @Override
   public CompletableFuture<?> failure() {
     return failure;
+  }
+
+  @Override
+  public boolean wantsSnapshot() {
+    return database.merges.wantsSnapshot;
   }
 
   @Override
@@ -384,7 +413,7 @@ public final class RocksStorage implements Storage {
         Folders.move(taken.join(), directory);
         CheckpointSeal.write(directory);
       } catch (CompletionException e) {
-        throw new IOException("The store could not take a checkpoint in " + folder, e.getCause());
+        throw explained("The store could not take a checkpoint in " + folder, e);
       }
     };
   }
@@ -406,8 +435,17 @@ public final class RocksStorage implements Storage {
     try {
       replaced.join();
     } catch (CompletionException e) {
-      throw new IOException("The store could not open the snapshot " + directory, e.getCause());
+      throw explained("The store could not open the snapshot " + directory, e);
     }
+  }
+
+  /** Only the outermost message is printed, and the remedy depends on the cause. */
+  private static IOException explained(String what, CompletionException failure) {
+    Throwable cause =
+        failure.getCause() instanceof UncheckedIOException io ? io.getCause() : failure.getCause();
+    return cause instanceof DamagedDiskException damage
+        ? new DamagedDiskException(what + ". " + damage.found, damage)
+        : new IOException(what + ": " + cause, cause);
   }
 
   private void replace(Path snapshot) {
@@ -416,13 +454,7 @@ public final class RocksStorage implements Storage {
       database.close();
       Folders.delete(databaseFolder());
       Folders.share(snapshot, Files.createDirectory(databaseFolder()), Database::isImmutable);
-      database =
-          new Database(
-              databaseFolder(),
-              false,
-              bufferBytes,
-              Database.CACHE_BYTES,
-              failure::completeExceptionally);
+      database = open(false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -8,6 +8,7 @@ import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,16 +20,28 @@ import org.jspecify.annotations.Nullable;
  * that is attached to them.
  */
 final class ShardCargo implements Cargo {
+  /** Where {@link Summary#kept} has the pages. */
+  private static final byte PAGES = HistoryLayout.START[0];
+
   BooleanSupplier areCommitsSlow = () -> false;
 
   private final ShardState state;
   private final WatchedStorage storage;
   private final Env env;
 
+  /** The source's pages of floors, in the session that is open here. */
+  private final List<byte[]> pages = new ArrayList<>();
+
+  private long floorsSent;
+
   ShardCargo(ShardState state, WatchedStorage storage, Env env) {
     this.state = state;
     this.storage = storage;
     this.env = env;
+    byte[] kept = state.summary.kept.remove(PAGES);
+    if (kept != null) {
+      pages.addAll(Wire.getList(new Buffer(kept), Wire::getBytes));
+    }
   }
 
   @Override
@@ -52,9 +65,37 @@ final class ShardCargo implements Cargo {
 
   @Override
   public byte[] floors() {
+    return floorsInPages().rest();
+  }
+
+  @Override
+  public Floors floorsInPages() {
+    return new ShardFloors(state.summary.history, ++floorsSent, this::floorsWith);
+  }
+
+  @Override
+  public void keepPage(byte[] page) {
+    pages.add(page);
+  }
+
+  @Override
+  public void forgetPages() {
+    pages.clear();
+  }
+
+  /** Puts the pages into the summary, for a snapshot. */
+  void save() {
+    if (pages.isEmpty()) {
+      state.summary.kept.remove(PAGES);
+    } else {
+      state.summary.kept.put(PAGES, Wire.toBytes(out -> Wire.putList(out, pages, Wire::putBytes)));
+    }
+  }
+
+  private byte[] floorsWith(HistoryTables tables) {
     Summary floors = new Summary();
     raise(floors, state.summary);
-    floors.history.setArrivals(state.summary.history.arrivals());
+    floors.history = tables;
     floors.timeMillis = state.summary.timeMillis;
     floors.horizonMillis = state.summary.horizonMillis;
     floors.fence.adopt(state.summary.fence);
@@ -71,6 +112,8 @@ final class ShardCargo implements Cargo {
     source.history.joining(state.summary.history);
     state.summary.history.joining(source.history);
     raise(state.summary, source);
+    pages.forEach(page -> state.summary.history.merge(HistoryTables.get(new Buffer(page))));
+    state.summary.history.merge(source.history);
     Arrivals own = state.summary.history.arrivals();
     state.summary.history.setArrivals(
         own.adopting(
@@ -97,7 +140,7 @@ final class ShardCargo implements Cargo {
   @Override
   public void define(byte[] definitions) {
     for (TableHistory index : Wire.getList(new Buffer(definitions), TableHistory::get)) {
-      state.summary.history.open(index.setting().table()).merge(index);
+      state.summary.history.merge(index);
     }
   }
 
@@ -112,7 +155,6 @@ final class ShardCargo implements Cargo {
     summary.leastVersions = summary.leastVersions.with(other.leastVersions);
     summary.purgedRequestMillis = Math.max(summary.purgedRequestMillis, other.purgedRequestMillis);
     summary.hasErased |= other.hasErased;
-    summary.history.merge(other.history);
   }
 
   @Override

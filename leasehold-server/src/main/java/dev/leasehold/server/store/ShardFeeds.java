@@ -7,9 +7,7 @@ import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Keeps the entries of a shard's feeds. Their settings and periods are {@link ShardHistory}'s. */
@@ -92,48 +90,13 @@ final class ShardFeeds implements Keeper {
 
   @Override
   public boolean mayHold(String table) {
-    return tables.extents().stream().anyMatch(feed -> mayHold(feed, table));
-  }
-
-  /** Any key may emit events. */
-  private static boolean mayHold(TableHistory.Extent feed, String table) {
-    String name = feed.setting().table();
-    return Feeds.isFeed(name)
-        && Objects.requireNonNullElse(Feeds.tableOf(name), table).equals(table);
+    return tables.all().stream()
+        .anyMatch(feed -> feed.setting().isOn() && ErasedEntries.mayHold(feed.setting(), table));
   }
 
   @Override
   public ErasedSearch searchErased() {
-    List<TableHistory.Extent> all = tables.extents();
-    return (cursor, key, version, after, found) ->
-        all.stream()
-            .filter(feed -> mayHold(feed, key.table()))
-            .allMatch(feed -> addOlder(cursor, feed, key, version, found));
-  }
-
-  /**
-   * Adds the keys of a key's entries from before a version, and of their locators. Returns whether
-   * all had room.
-   */
-  private static boolean addOlder(
-      Storage.Cursor cursor, TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
-    for (long period : feed.periods()) {
-      byte[] first = FeedLayout.locatorKey(feed.setting(), period, key, 0);
-      byte[] prefix = Arrays.copyOf(first, first.length - Long.BYTES);
-      cursor.seek(first);
-      for (byte[] locator = cursor.keyIn(prefix);
-          locator != null && FeedLayout.versionOf(locator) < erasedAt;
-          locator = cursor.nextIn(prefix)) {
-        if (keys.size() >= Erasures.MOST_DELETED) {
-          return false;
-        }
-        Locator at = Locator.of(cursor.value());
-        keys.add(locator);
-        keys.add(
-            FeedLayout.entryKey(feed.setting(), period, at, key, FeedLayout.versionOf(locator)));
-      }
-    }
-    return true;
+    return new ErasedEntries(tables);
   }
 
   @Override

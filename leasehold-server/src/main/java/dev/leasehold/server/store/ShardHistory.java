@@ -14,6 +14,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +106,7 @@ final class ShardHistory implements Keeper {
 
   @Override
   public ErasedSearch searchErased() {
-    List<TableHistory.Extent> all = tables.extents();
+    List<TableHistory.Extent> all = tables.histories();
     return (cursor, key, version, after, found) ->
         all.stream()
             .filter(table -> table.setting().table().equals(key.table()))
@@ -147,27 +148,28 @@ final class ShardHistory implements Keeper {
   }
 
   void keep(HistorySetting setting) {
-    TableHistory table = tables.open(setting.table());
-    if (table.take(setting)) {
-      expire(table);
+    if (tables.change(setting.table(), table -> table.take(setting))) {
+      expire(List.of(tables.of(setting.table())));
     }
   }
 
   @Override
   public void resumed(List<HistorySetting> settings, long timeMillis) {
     RangeFloors until = RangeFloors.of(holdings, timeMillis);
+    List<TableHistory> begun = new ArrayList<>();
     for (HistorySetting setting : settings) {
-      TableHistory table = tables.open(setting.table());
-      if (table.regain(setting, until)) {
-        expire(table);
+      if (tables.change(setting.table(), table -> table.regain(setting, until))) {
+        begun.add(tables.of(setting.table()));
       }
     }
+    expire(begun);
   }
 
   private void age(Age step) {
     tables.age(step, summary.timeMillis);
     // A period that is due here may hold young records of keys that are on their way in.
     if (step.mayDrop() && !holdings.holdsOthers()) {
+      List<TableHistory> shortened = new ArrayList<>();
       for (TableHistory table : tables.allKept()) {
         if (table.dropOld()) {
           // A copy that went on would leave its target a part of the period.
@@ -175,29 +177,35 @@ final class ShardHistory implements Keeper {
           // The count may have gone back with the disks, and a reader may hold any that it had
           // reached.
           table.raiseDrops(summary.leastVersions.highest());
-          expire(table);
+          shortened.add(table);
         }
       }
+      expire(shortened);
     }
   }
 
   /** Some of the records that have come may be dropped already. */
   @Override
   public void adopted() {
-    tables.all().forEach(this::expire);
+    expire(tables.all().stream().filter(TableHistory::mayHaveLeftRecords).toList());
   }
 
-  private void expire(TableHistory table) {
-    HistorySetting setting = table.setting();
-    List<byte[]> kinds =
-        Feeds.isFeed(setting.table())
-            ? List.of(FeedLayout.ENTRIES, FeedLayout.LOCATORS)
-            : List.of(HistoryLayout.START);
-    for (byte[] kind : kinds) {
-      storage.deleteRange(
-          HistoryLayout.startOf(kind, setting.table()),
-          HistoryLayout.startOf(kind, setting, table.floor()));
+  private void expire(List<TableHistory> some) {
+    List<Database.Range> ranges = new ArrayList<>();
+    for (TableHistory table : some) {
+      HistorySetting setting = table.setting();
+      List<byte[]> kinds =
+          Feeds.isFeed(setting.table())
+              ? List.of(FeedLayout.ENTRIES, FeedLayout.LOCATORS)
+              : List.of(HistoryLayout.START);
+      for (byte[] kind : kinds) {
+        ranges.add(
+            new Database.Range(
+                HistoryLayout.startOf(kind, setting.table()),
+                HistoryLayout.startOf(kind, setting, table.floor())));
+      }
     }
+    storage.deleteRanges(ranges);
   }
 
   private void blank(Blank step) {

@@ -292,6 +292,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   @Override
+  public boolean wantsSnapshot() {
+    return storage.wantsSnapshot();
+  }
+
+  @Override
   public boolean checksItself(Path file) {
     return Database.isImmutable(file);
   }

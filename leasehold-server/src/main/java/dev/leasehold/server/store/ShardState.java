@@ -10,6 +10,7 @@ import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.FenceMessages.Regain;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MoveMessages;
@@ -90,11 +91,16 @@ final class ShardState {
     summary.prepared.forEach(this::lock);
   }
 
-  /** Makes the storage hold the whole state, as a snapshot or a backup needs. */
+  /** Makes the storage hold the whole state, as a snapshot needs. */
   void saveSummary() {
+    storage.put(Records.SUMMARY, summaryBytes());
+  }
+
+  byte[] summaryBytes() {
     keepers.forEach(Keeper::save);
+    cargo.save();
     summary.holdings = holdings.toBytes();
-    storage.put(Records.SUMMARY, summary.toBytes());
+    return summary.toBytes();
   }
 
   FenceIs describeFence() {
@@ -178,6 +184,8 @@ final class ShardState {
       backup.keep(keep.ticket());
     } else if (step instanceof Fence fence) {
       summary.fence.raise(fence);
+    } else if (step instanceof Regain order) {
+      regain(order.some());
     } else if (step instanceof Resume order) {
       resume(order);
     } else if (step instanceof MoveMessages.Step move) {
@@ -188,7 +196,15 @@ final class ShardState {
     return Outcome.ACCEPTED;
   }
 
+  private void regain(Resume order) {
+    if (order.history() > summary.resumedHistory) {
+      long lostMillis = Math.max(order.timeMillis(), summary.timeMillis);
+      keepers.forEach(keeper -> keeper.resumed(order.settings(), lostMillis));
+    }
+  }
+
   private void resume(Resume order) {
+    regain(order);
     if (order.history() > summary.resumedHistory) {
       summary.resumedHistory = order.history();
       // The target may have been sent writes that are now lost.
@@ -196,8 +212,6 @@ final class ShardState {
       summary.versionFloor = Math.max(summary.versionFloor, order.versionFloor());
       summary.leastVersions =
           summary.leastVersions.with(RangeFloors.of(holdings, order.versionFloor()));
-      long lostMillis = Math.max(order.timeMillis(), summary.timeMillis);
-      keepers.forEach(keeper -> keeper.resumed(order.settings(), lostMillis));
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,15 +51,18 @@ final class SlowDeleter implements AutoCloseable {
     }
   }
 
-  private void link(Path file) throws IOException {
+  /** Takes a link to a file, and returns it. Returns null if the file has gone. */
+  synchronized @Nullable Path link(Path file) throws IOException {
     try {
       // A file's name may come again after a restore. Its inode cannot, while it is linked here.
       Path link = links.resolve(Files.getAttribute(file, "unix:ino").toString());
       if (!Files.exists(link)) {
         Files.createLink(link, file);
       }
+      return link;
     } catch (NoSuchFileException e) {
       LOG.debug("A compaction has just dropped {}", file, e);
+      return null;
     }
   }
 

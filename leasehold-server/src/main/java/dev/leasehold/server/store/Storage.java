@@ -78,6 +78,11 @@ public interface Storage extends AutoCloseable {
   /** As {@link #expire}, but a record that is put into the range afterwards stays. */
   void deleteRange(byte[] from, byte[] to);
 
+  /** The same for many ranges, at a cost that grows no faster than their number. */
+  default void deleteRanges(List<Database.Range> ranges) {
+    ranges.forEach(range -> deleteRange(range.from(), range.to()));
+  }
+
   /** Reads the first page of a range, which may miss recent changes. It excludes {@code to}. */
   CompletableFuture<List<Entry>> scan(byte[] from, byte[] to);
 
@@ -137,6 +142,11 @@ public interface Storage extends AutoCloseable {
   /** Does the work of {@link Role#bytesPerSecond}, on any thread. */
   default long bytesPerSecond() {
     return Role.ANY_RATE;
+  }
+
+  /** Does the work of {@link Role#wantsSnapshot}, on any thread. */
+  default boolean wantsSnapshot() {
+    return false;
   }
 
   /** Whether writes come faster than the disk takes them, so that more would soon block. */
@@ -214,6 +224,14 @@ public interface Storage extends AutoCloseable {
   interface Cursor {
     /** Goes to the first record whose key is not less than this one. */
     void seek(byte[] key);
+
+    /**
+     * The same for a reader that wants only the records with a prefix, which must not span periods.
+     * The cursor may end after those, and so passes over no deleted record beyond them.
+     */
+    default void seekIn(byte[] prefix, byte[] key) {
+      seek(key);
+    }
 
     /** Returns the record's key, or null at the end. */
     byte @Nullable [] key();

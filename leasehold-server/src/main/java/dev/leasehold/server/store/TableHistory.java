@@ -43,6 +43,12 @@ final class TableHistory {
   /** Up to when the records of some keys are missing, since their shard lost the era. */
   RangeFloors lostUntil = RangeFloors.NONE;
 
+  /**
+   * The move that has been sent this state, or 0 if it has changed since in more than its age. It
+   * is not replicated.
+   */
+  long sentIn;
+
   /** Makes the state of a shard that has filed nothing in this setting's era. */
   TableHistory(HistorySetting setting) {
     this.setting = setting;
@@ -90,6 +96,7 @@ final class TableHistory {
   }
 
   private boolean follow(HistorySetting other) {
+    sentIn = 0;
     boolean begins = !isInEraOf(setting.newer(other));
     setting = setting.newer(other);
     if (begins) {
@@ -121,6 +128,7 @@ final class TableHistory {
 
   /** Notes a record that bears this time, and returns the period in which to file it. */
   long file(long timeMillis) {
+    sentIn = 0;
     periods.lastEntry().getValue().file(timeMillis);
     return periods.lastKey();
   }
@@ -191,6 +199,11 @@ final class TableHistory {
     return periods.isEmpty() ? 0 : periods.firstKey();
   }
 
+  /** Whether any record can lie in an earlier era, or below the {@link #floor}. */
+  boolean mayHaveLeftRecords() {
+    return setting.era() != Feeds.firstSetting(setting.table()).era() || (floor() > 0 && drops > 0);
+  }
+
   /** Returns the latest time that a record can bear which is here no more. */
   long horizonAt(long nowMillis) {
     return Math.max(dropped.newestMillis, lost ? nowMillis : 0);
@@ -203,11 +216,36 @@ final class TableHistory {
 
   /** Returns where its records are now, for a search on another thread. */
   Extent extent() {
-    return new Extent(setting, List.copyOf(periods.descendingKeySet()));
+    return new Extent(
+        setting,
+        periods.descendingMap().entrySet().stream()
+            .filter(period -> !period.getValue().isEmpty())
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
-  /** A setting, and the ids of its periods with the newest first. */
+  /** Returns a bit for each part of a feed that has entries here. */
+  int parts() {
+    int parts = 0;
+    for (Period period : periods.values()) {
+      for (int part = 0; part < Feeds.PARTS; part++) {
+        parts |= period.lastSerial(part) > 0 ? 1 << part : 0;
+      }
+    }
+    return parts;
+  }
+
+  /** A setting, and the ids of those of its periods that have records, with the newest first. */
   record Extent(HistorySetting setting, List<Long> periods) {}
+
+  /** Returns about the most that it can take in a message. */
+  long mostBytes() {
+    long bytes = 128 + 3L * setting.table().length() + dropped.mostBytes();
+    for (Period period : periods.values()) {
+      bytes += Long.BYTES + period.mostBytes();
+    }
+    return bytes;
+  }
 
   static void put(Buffer out, TableHistory table) {
     HistoryForm.putSetting(out, table.setting);

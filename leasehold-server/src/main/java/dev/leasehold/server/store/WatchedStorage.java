@@ -70,6 +70,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public void deleteRanges(List<Database.Range> ranges) {
+    storage.deleteRanges(ranges);
+  }
+
+  @Override
   public void expire(byte[] from, byte[] to) {
     storage.expire(from, to);
   }

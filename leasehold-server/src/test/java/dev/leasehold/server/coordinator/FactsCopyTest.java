@@ -14,17 +14,22 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.FenceMessages.Regain;
+import dev.leasehold.server.fence.FenceMessages.Regained;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.fence.FenceMessages.SettingsLeft;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.SomeSettings;
 import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.StoreFacts;
 import dev.leasehold.store.HistorySetting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +52,8 @@ class FactsCopyTest {
     Resume resumed;
     boolean down;
     boolean waitsForCopy = true;
+    boolean hasMoreSettings;
+    final List<HistorySetting> regained = new ArrayList<>();
 
     Shard(int number) {
       address = new Address("shard" + number, 1);
@@ -64,8 +71,15 @@ class FactsCopyTest {
         }
         FenceIs standing = new FenceIs(fence, fence.generation(), true, map(), null);
         ShardIs answer = new ShardIs(standing, waitingIn, facts);
-        script.deliver(
-            address, new Reply(request.call(), waitsForCopy ? new WaitsForCopy(answer) : answer));
+        Message reply =
+            hasMoreSettings
+                ? new SomeSettings(answer)
+                : waitsForCopy ? new WaitsForCopy(answer) : answer;
+        if (request.body() instanceof Regain order) {
+          regained.addAll(order.some().settings());
+          reply = new Regained(standing);
+        }
+        script.deliver(address, new Reply(request.call(), reply));
       }
     }
 
@@ -159,6 +173,36 @@ class FactsCopyTest {
     script.call(new AcceptSettings(0, 7));
     script.run(1000, true);
     assertThat(lost.resumed.settings()).containsExactly(GOLD);
+  }
+
+  @Test
+  void aShardThatHasToldOnlySomeOfItsSettingsHasNotBeenHeard() {
+    other.facts = new StoreFacts(false, 0, List.of(GOLD));
+    other.hasMoreSettings = true;
+    lost.loseDisks();
+    script.run(3000, true);
+    assertThat(lost.resumed).isNull();
+
+    other.hasMoreSettings = false;
+    script.run(1000, true);
+    assertThat(lost.resumed.settings()).containsExactly(GOLD);
+  }
+
+  @Test
+  void tooManySettingsForOneMessageAreGivenBackInSeveral() {
+    List<HistorySetting> many =
+        IntStream.range(0, Resume.MOST_SETTINGS + 5)
+            .mapToObj(i -> new HistorySetting("t" + i, 1, 1, 1000, 0))
+            .toList();
+    other.facts = new StoreFacts(false, 0, many);
+    lost.loseDisks();
+    for (int i = 0; i < 200 && lost.resumed == null; i++) {
+      script.run(10, true);
+    }
+
+    assertThat(lost.resumed.settings().size()).isEqualTo(5);
+    lost.regained.addAll(lost.resumed.settings());
+    assertThat(Set.copyOf(lost.regained).equals(Set.copyOf(many))).isTrue();
   }
 
   @Test

@@ -18,37 +18,62 @@ class SnapshotsTest {
   private static final long LEAST = TestGroup.SNAPSHOT_BYTES;
   private static final long SECOND = Timing.SECOND_NANOS;
 
-  private final Snapshots snapshots = new Snapshots(LEAST);
+  private final Snapshots snapshots = new Snapshots(LEAST, 0);
 
   @Test
   void oneThatJraftDidNotTakeStaysDue() {
-    assertThat(snapshots.isDueAfter(2 * LEAST, false, 0)).isTrue();
-    assertThat(snapshots.isDueAfter(1, false, 0)).isFalse();
+    assertThat(snapshots.isDueAfter(2 * LEAST, false, false, 0)).isTrue();
+    assertThat(snapshots.isDueAfter(1, false, false, 0)).isFalse();
     snapshots.answered();
-    assertThat(snapshots.isDueAfter(1, false, 0)).isTrue();
+    assertThat(snapshots.isDueAfter(1, false, false, 0)).isTrue();
 
-    assertThat(snapshots.begin(0)).isFalse();
+    assertThat(snapshots.begin(0)).isEqualTo(Snapshots.Kind.REGULAR);
     snapshots.answered();
-    assertThat(snapshots.isDueAfter(LEAST / 2, false, 60 * SECOND)).isFalse();
+    assertThat(snapshots.isDueAfter(LEAST / 2, false, false, 60 * SECOND)).isFalse();
   }
 
   @Test
   void earlyOnesNeedTimeAndWritesAndDoNotPutOffTheRegularOne() {
-    assertThat(snapshots.isDueAfter(100, true, 0)).isFalse();
-    assertThat(snapshots.isDueAfter(LEAST * 3 / 4, true, 0)).isTrue();
-    assertThat(snapshots.begin(0)).isTrue();
+    assertThat(snapshots.isDueAfter(100, true, false, 0)).isFalse();
+    assertThat(snapshots.isDueAfter(LEAST * 3 / 4, true, false, 0)).isTrue();
+    assertThat(snapshots.begin(0)).isEqualTo(Snapshots.Kind.EARLY);
     snapshots.answered();
 
-    assertThat(snapshots.isDueAfter(LEAST / 8, true, 10 * SECOND)).isFalse();
-    assertThat(snapshots.isDueAfter(LEAST * 3 / 4, true, 10 * SECOND)).isTrue();
-    assertThat(snapshots.begin(10 * SECOND)).isFalse();
+    assertThat(snapshots.isDueAfter(LEAST / 8, true, false, 10 * SECOND)).isFalse();
+    assertThat(snapshots.isDueAfter(LEAST * 3 / 4, true, false, 10 * SECOND)).isTrue();
+    assertThat(snapshots.begin(10 * SECOND)).isEqualTo(Snapshots.Kind.REGULAR);
   }
 
   @Test
   void noEarlyOneReplacesWhatAFollowerIsCopying() {
     snapshots.beingCopied(0);
-    assertThat(snapshots.isDueAfter(LEAST / 2, true, 10 * SECOND)).isFalse();
-    assertThat(snapshots.isDueAfter(1, true, 20 * SECOND)).isTrue();
+    assertThat(snapshots.isDueAfter(LEAST / 2, true, false, 10 * SECOND)).isFalse();
+    assertThat(snapshots.isDueAfter(1, true, false, 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void smallEntriesThatWereSlowToApplyAreWorthAnEarlyOne() {
+    snapshots.took(SECOND);
+    assertThat(snapshots.isDueAfter(1, true, false, 0)).isFalse();
+    snapshots.took(SECOND);
+    assertThat(snapshots.isDueAfter(1, true, false, 0)).isTrue();
+    assertThat(snapshots.begin(0)).isEqualTo(Snapshots.Kind.EARLY);
+    snapshots.answered();
+    assertThat(snapshots.isDueAfter(1, true, false, 60 * SECOND)).isFalse();
+    assertThat(snapshots.isDueAfter(1, true, true, 60 * SECOND)).isTrue();
+  }
+
+  @Test
+  void theTimerCutsNoLogThatARefillNeedsUnlessThatTakesManyHours() {
+    long halfHour = 1800 * SECOND;
+    for (long now = halfHour; now < Snapshots.LONGEST_STRETCH_NANOS; now += halfHour) {
+      snapshots.logIsNeeded(now - halfHour / 2);
+      assertThat(snapshots.begin(now)).isEqualTo(Snapshots.Kind.NONE);
+    }
+    snapshots.logIsNeeded(Snapshots.LONGEST_STRETCH_NANOS);
+    assertThat(snapshots.begin(Snapshots.LONGEST_STRETCH_NANOS)).isEqualTo(Snapshots.Kind.REGULAR);
+    assertThat(snapshots.begin(Snapshots.LONGEST_STRETCH_NANOS + halfHour))
+        .isEqualTo(Snapshots.Kind.REGULAR);
   }
 
   @Test
@@ -72,7 +97,7 @@ class SnapshotsTest {
 
   private static void takeEarly(TestGroup group, Address replica) throws Exception {
     Snapshots own = group.part(replica, "applier", Applier.class).snapshots;
-    assertThat(own.isDueAfter(LEAST / 16, true, Long.MAX_VALUE)).isTrue();
+    assertThat(own.isDueAfter(LEAST / 16, true, false, Long.MAX_VALUE)).isTrue();
     CompletableFuture<Status> done = new CompletableFuture<>();
     group.part(replica, "raft", NodeImpl.class).snapshot(done::complete);
     done.join();

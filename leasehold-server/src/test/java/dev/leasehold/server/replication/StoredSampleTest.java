@@ -91,7 +91,7 @@ class StoredSampleTest {
     FolderCheck.run(folder, 1, openLog(), storage.load());
     try (SnapshotReader reader = storage.open()) {
       assertThat(reader.load().getLastIncludedIndex()).isEqualTo(3);
-      assertThat(new Snapshots(1024).open(reader).resolve("numbers"))
+      assertThat(new Snapshots(1024, 0).open(reader).resolve("numbers"))
           .hasBinaryContent(ByteBuffer.allocate(16).putLong(1).putLong(2).array());
     }
   }

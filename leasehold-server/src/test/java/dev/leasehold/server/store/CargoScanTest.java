@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,6 +55,30 @@ class CargoScanTest {
     }
     assertThat(items.stream().map(Item::key).sorted(Arrays::compareUnsigned).toArray())
         .isEqualTo(keys.stream().filter(isWanted).toArray());
+  }
+
+  @Test
+  void aPageThatKeepsNothingEndsByTheTimeThatItHasRead() {
+    writeAll(
+        IntStream.range(0, 1000)
+            .mapToObj(i -> Records.claimKey(new Key("table", "k" + i)))
+            .toList(),
+        0);
+    Predicate<Key> slowlyNone =
+        key -> {
+          cluster.spend(200_000_000);
+          return false;
+        };
+    CargoScan scan = new CargoScan(storage, cluster.env(), slowlyNone, false, new byte[0]);
+
+    List<Integer> pages = new ArrayList<>();
+    while (!scan.isDone()) {
+      scan.read((page, passed) -> pages.add(passed));
+      cluster.settle();
+    }
+
+    assertThat(pages).allMatch(passed -> passed <= 5);
+    assertThat(pages.stream().mapToInt(passed -> passed).sum()).isEqualTo(1000);
   }
 
   private void writeAll(List<byte[]> keys, int round) {

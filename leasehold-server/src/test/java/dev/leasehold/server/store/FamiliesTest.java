@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.replication.log.DamagedDiskException;
 import dev.leasehold.server.store.Database.Range;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.HistorySetting;
@@ -43,19 +44,22 @@ class FamiliesTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   @TempDir Path folder;
+  private SlowDeleter deleter;
 
   @BeforeEach
   void loadLibrary() throws IOException {
     NativeLibrary.load(folder);
+    deleter = new SlowDeleter(folder.resolve("links"));
   }
 
   @AfterEach
   void nothingHasFailed() {
+    deleter.close();
     assertThat(failures).isEmpty();
   }
 
   private Database open(long bufferBytes, long cacheBytes) throws IOException {
-    return new Database(live(), true, bufferBytes, cacheBytes, failures::add);
+    return new Database(live(), true, bufferBytes, cacheBytes, deleter, failures::add);
   }
 
   private Path live() throws IOException {
@@ -291,6 +295,79 @@ class FamiliesTest {
       database.merges.run(true);
       assertThat(filesWith(secret)).isEmpty();
       assertThat(untouched).exists();
+    }
+  }
+
+  @Test
+  void mergesWaitUntilNoSnapshotKeepsTheFilesThatTheyHaveReplaced() throws IOException {
+    try (Database database = open(4 << 20, CACHE_BYTES)) {
+      for (long period = 1; period <= 4; period++) {
+        fill(database, period, 20_000);
+      }
+      Path snapshot = database.checkpoint(folder.resolve("snapshot"));
+      List<Path> old = files().stream().filter(file -> file.toFile().length() > 1_500_000).toList();
+      age();
+
+      for (int left = 3; left >= 0; left--) {
+        database.merges.run(true);
+        database.merges.run(true);
+        assertThat(files()).filteredOn(old::contains).hasSize(left);
+        assertThat(database.merges.wantsSnapshot).isTrue();
+        Folders.delete(snapshot);
+        database.checkpoint(snapshot);
+      }
+    }
+  }
+
+  @Test
+  void aSeekInAPrefixEndsWithIt() throws IOException {
+    try (Database database = open(1 << 30, CACHE_BYTES)) {
+      fill(database, 1, 3);
+      byte[] prefix = HistoryLayout.filedOf(TABLE, 1, "k1");
+      database.read(
+          null,
+          cursor -> {
+            cursor.seekIn(prefix, prefix);
+            assertThat(cursor.key()).isEqualTo(key(1, 1));
+            cursor.next();
+            assertThat(cursor.key()).isNull();
+            cursor.seekIn(prefix, key(1, 2));
+            assertThat(cursor.key()).isNull();
+            cursor.seek(key(1, 2));
+            return assertThat(cursor.key()).isEqualTo(key(1, 2));
+          });
+    }
+  }
+
+  @Test
+  void manySmallPeriodsLeaveWithoutAFlushForEachThousand() throws IOException {
+    try (Database database = open(1 << 30, CACHE_BYTES)) {
+      IntStream.range(0, 20_000).forEach(period -> fill(database, period, 1));
+      database.write(
+          Collections.emptyIterator(),
+          IntStream.range(0, 19_999)
+              .mapToObj(period -> new Range(key(period, 0), key(period + 1, 0)))
+              .toList());
+
+      assertThat(files()).isEmpty();
+      assertThat(database.scan(Range.ALL, null)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aTableThatStopsAStartIsNamedAsDamaged() throws IOException {
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    try (Storage rocks = new RocksStorage(folder.resolve("work"), BUFFER_BYTES, BUFFER_BYTES)) {
+      rocks.put(key(1, 1), noise(100));
+      rocks.snapshot().writeTo(snapshot);
+      Path table = largest(Folders.list(snapshot).stream().filter(Database::isImmutable).toList());
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[bytes.length - 100] ^= 4;
+      Files.write(table, bytes);
+
+      assertThatThrownBy(() -> rocks.restore(snapshot))
+          .isInstanceOf(DamagedDiskException.class)
+          .hasMessageContaining(table.getFileName().toString());
     }
   }
 

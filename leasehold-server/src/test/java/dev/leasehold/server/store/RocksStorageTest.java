@@ -66,7 +66,11 @@ class RocksStorageTest {
   void deletedRangesLeaveTheMemoryThoughLittleIsWritten() throws Exception {
     try (Storage rocks = new RocksStorage(folder, 64 << 20, 1 << 20)) {
       rocks.put(END, new byte[1]);
-      for (int period = 0; period < 1500; period++) {
+      for (int period = 1; period <= 1500; period++) {
+        // Fewer records would be deleted one by one.
+        for (int record = 0; record < 300; record++) {
+          rocks.put(ByteBuffer.allocate(8).putInt(4, record).array(), new byte[1]);
+        }
         rocks.deleteRange(FIRST, ByteBuffer.allocate(4).putInt(period).array());
       }
 

@@ -112,15 +112,15 @@ public final class FileLog implements LogStorage {
     this.onFailure = onFailure;
     this.spares = new SpareFiles(Folders.create(folder), segmentBytes, background, nanos);
     List<Segment> found = new ArrayList<>();
+    List<Path> blank = new ArrayList<>();
     try {
       try (DirectoryStream<Path> paths =
           Files.newDirectoryStream(folder, "*" + SpareFiles.SUFFIX)) {
         for (Path path : paths) {
           Segment segment = Segment.open(path);
-          // A crash may have cut its wiping short.
-          spares.used(path);
+          spares.found(path);
           if (segment == null) {
-            spares.add(path);
+            blank.add(path);
           } else {
             found.add(segment);
           }
@@ -129,6 +129,8 @@ public final class FileLog implements LogStorage {
       if (!found.isEmpty()) {
         recover(found, snapshotIndex);
       }
+      // A crash may have cut their wiping short. They come last, so that each start gets further.
+      blank.forEach(spares::add);
       beginSegment(firstIndex, lastIndex + 1);
     } catch (IOException e) {
       for (Segment segment : found) {

@@ -39,9 +39,7 @@ final class SpareFiles {
   private final ArrayDeque<Path> ready = new ArrayDeque<>();
   private final LongSupplier nanos;
 
-  /**
-   * When each file was first used since its zeros. One that was here at the start counts from then.
-   */
+  /** When each file was first used since its zeros. */
   private final Map<Path, Long> usedNanos = new HashMap<>();
 
   private final ArrayDeque<Path> stale = new ArrayDeque<>();
@@ -55,8 +53,12 @@ final class SpareFiles {
     this.nanos = nanos;
   }
 
-  /** Hears that a file has entries, or is about to get some. */
-  void used(Path file) {
+  /** Hears of a file that was here at the start. Its entries may be of any age. */
+  void found(Path file) {
+    usedNanos.put(file, nanos.getAsLong() - LONGEST_UNWIPED_NANOS);
+  }
+
+  private void used(Path file) {
     usedNanos.putIfAbsent(file, nanos.getAsLong());
   }
 

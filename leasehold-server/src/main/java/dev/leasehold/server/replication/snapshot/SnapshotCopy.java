@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotCopy extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCopy.class);
 
+  /** A copy should leave one part in so many of its size free. */
+  private static final int SPARE_SHARE = 16;
+
   private final SnapshotStore store;
   private final Source source;
   private final CountDownLatch ended = new CountDownLatch(1);
@@ -56,6 +59,8 @@ final class SnapshotCopy extends SnapshotCopier {
           source.pause();
         }
       }
+    } catch (NoRoomForCopyException e) {
+      store.onFailure.accept(e);
     } catch (IOException | RuntimeException e) {
       store.onFailure.accept(new IOException("Cannot store a copy of a snapshot: " + e, e));
     } finally {
@@ -73,6 +78,7 @@ final class SnapshotCopy extends SnapshotCopier {
       throw new Source.Failed("its list of files is damaged");
     }
     store.shelf.copyFrom(new Shelf.Original(source.toString(), listed));
+    requireRoom(root, list);
     for (Map.Entry<String, Long> file : list.sizes().entrySet()) {
       copyFile(root, file.getKey(), file.getValue());
     }
@@ -86,6 +92,24 @@ final class SnapshotCopy extends SnapshotCopier {
       throw new Source.Failed("it was called off");
     }
     return list;
+  }
+
+  /** If it would not fit even in the place of the old snapshot, that is kept, and a write fails. */
+  private void requireRoom(Path draft, FileList list) throws IOException {
+    long missingBytes = sum(list.sizes()) - sum(SnapshotFolder.sizesIn(draft));
+    long neededBytes = missingBytes + missingBytes / SPARE_SHARE;
+    long freeBytes = store.freeBytes.applyAsLong(draft);
+    try (Shelf.Kept own = store.shelf.useNewest()) {
+      if (own != null
+          && freeBytes < neededBytes
+          && freeBytes + sum(own.snapshot.list.sizes()) >= missingBytes) {
+        throw new NoRoomForCopyException(neededBytes, freeBytes);
+      }
+    }
+  }
+
+  private static long sum(Map<String, Long> sizes) {
+    return sizes.values().stream().mapToLong(size -> size).sum();
   }
 
   /** The exception's own advice, to move this server's folder away, would be wrong. */

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's snapshots, as JRaft asks for them. Call {@link #load} first. */
@@ -37,6 +38,7 @@ public final class SnapshotStore implements SnapshotStorage {
   final Supplier<SnapshotCheck> role;
   final Executor background;
   final Consumer<Throwable> onFailure;
+  ToLongFunction<Path> freeBytes = folder -> folder.toFile().getUsableSpace();
   private final Endpoint self;
   private final Offers offers;
 

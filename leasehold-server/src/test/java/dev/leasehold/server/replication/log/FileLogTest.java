@@ -325,6 +325,25 @@ class FileLogTest {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void theyLeaveItThoughItIsOpenedAgainEachHour() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      appendBatch(i % 10 == 0 ? 12 : 1, 1, 300);
+    }
+    List<LogEntry> burst = List.copyOf(written);
+
+    for (int hours = 0; hours < 4; hours++) {
+      log.truncatePrefix(log.getLastLogIndex() + 1);
+      for (int i = 0; i < 40; i++) {
+        nowNanos += FileLog.LONGEST_SEGMENT_NANOS / 20;
+        appendBatch(1, 1, 1);
+      }
+      reopen();
+    }
+
+    assertThat(onDisk(burst)).isZero();
+  }
+
   private long onDisk(List<LogEntry> entries) throws IOException {
     StringBuilder all = new StringBuilder();
     for (Path file : files()) {

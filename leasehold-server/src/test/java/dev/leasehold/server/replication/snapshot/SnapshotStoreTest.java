@@ -146,6 +146,18 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void aCopyThatFitsOnlyInThePlaceOfTheOldSnapshotIsNotBegun() throws Exception {
+    leader.take(9);
+    follower.store.freeBytes = folder -> TABLE.length / 2;
+
+    follower.copy(leader.store::answer);
+
+    assertThat(follower.failures).singleElement().isInstanceOf(NoRoomForCopyException.class);
+    assertThat(follower.folder.resolve("temp/state/table")).doesNotExist();
+    follower.assertStillHolds(5);
+  }
+
+  @Test
   void aCopyReplacesTheFollowersSnapshot() throws Exception {
     leader.take(9);
     SnapshotCopy copy = follower.copy(leader.store::answer);

@@ -55,7 +55,7 @@ public final class SimulatedReplica<T> {
             roleEnv, settings, raft, this::propose, this::holdsLease, disk, level -> {}, onFailure);
     this.reception = new Reception(host, memory, this::beginHistory);
     Applier<T> applier =
-        new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), raftEnv, onFailure);
+        new Applier<>(raft, host, new Snapshots(settings.snapshotBytes(), 0), raftEnv, onFailure);
     this.link =
         new RaftLink(
             raftEnv,
