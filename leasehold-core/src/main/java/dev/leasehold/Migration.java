@@ -55,7 +55,9 @@ public final class Migration {
   }
 
   /**
-   * Converts a JSON object by changing it in place. What the functions leave alone is kept.
+   * Converts a JSON object by changing it in place. What the functions leave alone is kept. They
+   * see a Kotlin value class as the bits that it wraps, such as -56 for a {@code UByte} of 200, so
+   * use {@link #of} to change such a type.
    *
    * @param version the one that {@code up} leads to, from 1. Data without a version is version 0
    */

@@ -335,8 +335,22 @@ class MovedFieldTest {
     }
   }
 
+  @Retired("gold")
+  @Reinterpreted("wallet")
+  static class ThirdWithDeclaredFactory extends WithWallet {
+    public String name;
+
+    @JsonCreator
+    static ThirdWithDeclaredFactory of(@JsonProperty("gold") long gold) {
+      ThirdWithDeclaredFactory player = new ThirdWithDeclaredFactory();
+      player.setWallet(new Wallet(gold));
+      return player;
+    }
+  }
+
   @Test
   void norWhatAFactoryHasMoved() {
+    requireKept(ThirdWithDeclaredFactory.class, STORED, 100);
     for (String json : STORED) {
       assertThat(decode(ThirdWithFactory.class, json).getWallet().gold()).as(json).isEqualTo(100);
     }

@@ -12,6 +12,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.watch.FoundState;
 import dev.leasehold.internal.watch.Watcher;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,15 @@ abstract class EntryWatch implements Watcher {
   /** Begins to follow the entry. */
   final void start() {
     gate.watches.entries.add(this);
+    if (!isCurrent()) {
+      var unused = gate.entrance.keys().clusterLevel.whenCurrent().thenRun(this::reread);
+    }
     tellEngine();
+  }
+
+  /** Whether the entry may get what release 0.12.0 does not know. */
+  final boolean isCurrent() {
+    return gate.entrance.keys().clusterLevel.has(Level.V0_13);
   }
 
   final void stop() {

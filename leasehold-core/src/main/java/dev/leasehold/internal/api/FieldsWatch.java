@@ -55,9 +55,9 @@ final class FieldsWatch extends EntryWatch {
   @Override
   @Nullable SchemaEntry grown(SchemaEntry entry) {
     if (verdict.isDone()) {
-      return schema.withArrival(entry);
+      return schema.withArrival(withMoves(entry));
     }
-    SchemaEntry grown = schema.addedTo(entry);
+    SchemaEntry grown = withMoves(schema.addedTo(entry));
     MovedFields moved = schema.movedIn(grown);
     if (!moved.needScan()) {
       return schema.withArrival(grown);
@@ -72,7 +72,11 @@ final class FieldsWatch extends EntryWatch {
     return null;
   }
 
-  /** It ends early if another member's scan has admitted this build. */
+  private SchemaEntry withMoves(SchemaEntry entry) {
+    return isCurrent() ? schema.withMoves(entry) : entry;
+  }
+
+  /** It ends early at such a value, or if another member's scan has admitted this build. */
   private void scanFor(MovedFields moved) {
     Runnable next = this::reread;
     try {

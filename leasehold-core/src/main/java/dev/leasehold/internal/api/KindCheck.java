@@ -12,6 +12,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.OpenVersions;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Versions;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +42,9 @@ final class KindCheck {
 
   /** The keys of the entry's {@link EntryCopies}, if the store needs them. */
   private volatile List<String> copies = List.of();
+
+  /** False while release 0.12.0 may run, which would not keep them up to date. */
+  private volatile boolean mayCopy;
 
   KindCheck(Gate gate, TableCalls<byte[]> entries, String table, String kind) {
     this.gate = gate;
@@ -75,6 +79,7 @@ final class KindCheck {
       startLater();
       return;
     }
+    mayCopy = gate.entrance.keys().clusterLevel.has(Level.V0_13);
     copies = context.shards.areBundled() ? EntryCopies.namesOf(key.name()) : List.of();
     if (verdict.isDone()
         || copies.isEmpty()
@@ -109,6 +114,7 @@ final class KindCheck {
       SchemaEntry entry = SchemaEntry.of(stored);
       if (verdict.isDone()) {
         lookForSwitch(entry.versions());
+        var unused = stored == null ? null : keepCopies(stored);
         return;
       }
       CodecKinds.requireUndeclared(entry, key.name(), kind);
@@ -126,7 +132,11 @@ final class KindCheck {
 
   /** The table opens once the copies are up to date, or their shards have taken too long. */
   private void admit(byte[] entry) {
-    versions.afterEachJoin(() -> gate.env.execute(this::start));
+    Runnable again = () -> gate.env.execute(this::start);
+    versions.afterEachJoin(again);
+    if (!mayCopy) {
+      var unused = gate.entrance.keys().clusterLevel.whenCurrent().thenRun(again);
+    }
     Timer late = Timer.of(unused -> verdict.complete(Optional.empty()));
     gate.entrance.router().context.timers.set(late, gate.clock.nanos() + Tuning.SLOW_SERVER_NANOS);
     var unused =
@@ -148,7 +158,7 @@ final class KindCheck {
   /** What is out of reach now is left to the next member that opens the table. */
   private CompletableFuture<?> keepCopies(byte[] entry) {
     CompletableFuture<?> all = CompletableFuture.completedFuture(false);
-    for (String name : copies) {
+    for (String name : mayCopy ? copies : List.<String>of()) {
       all =
           all.handle((kept, failure) -> name)
               .thenCompose(this::peek)

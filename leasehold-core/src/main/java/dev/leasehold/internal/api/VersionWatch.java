@@ -14,6 +14,7 @@ import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.version.Versions;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -43,7 +44,7 @@ final class VersionWatch extends EntryWatch {
   VersionWatch(Gate gate, VersionUse use) {
     super(gate, use.subject, use.verdict);
     this.use = use;
-    build = new VersionEntries(use.subject, use.codec);
+    build = new VersionEntries(use.subject, use.codec, this::isCurrent);
     isTable = use.subject.kind() == Subject.Kind.TABLE;
     var unused = verdict.thenAccept(refusal -> refusal.ifPresent(reason -> stop()));
   }
@@ -52,7 +53,8 @@ final class VersionWatch extends EntryWatch {
   void learnt(SchemaEntry entry) {
     if (verdict.isDone() && !stillFits(entry)) {
       return;
-    } else if (build.isMissingIn(entry.versions())) {
+    } else if (build.isMissingIn(entry.versions())
+        && !Objects.equals(use.written(), entry.versions().written())) {
       use.forget();
       return;
     }
@@ -101,6 +103,7 @@ final class VersionWatch extends EntryWatch {
       return begun(known);
     }
     versions.require(use.subject, use.codec.range);
+    build.requireSamePackings(entry);
     if (!isTable && versions.written() == 0 && survey == Survey.DUE) {
       // Builds without versions may have come or changed since the entry began.
       survey = Survey.IN_USE;

@@ -116,7 +116,7 @@ public final class Trials {
 
   private static Conversion offer(VersionUse use, byte[] entry) {
     try {
-      VersionEntries build = new VersionEntries(use.subject, use.codec);
+      VersionEntries build = new VersionEntries(use.subject, use.codec, () -> true);
       return new Conversion(build.offered(SchemaEntry.of(entry)).toBytes(), "");
     } catch (CodecException misfit) {
       return new Conversion(null, String.valueOf(misfit.getMessage()));

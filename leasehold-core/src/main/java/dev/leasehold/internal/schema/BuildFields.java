@@ -148,9 +148,6 @@ final class BuildFields {
         .filter(name -> members.stream().noneMatch(member -> member.name().equals(name)))
         .sorted()
         .forEach(name -> lines.add(Line.bare(Step.DROPPED, name)));
-    outline.moved().stream()
-        .sorted()
-        .forEach(name -> lines.add(Line.remark(Step.MOVED, name, "field")));
     Stream.ofNullable(outline.outerTypeProperty())
         .forEach(name -> lines.add(Line.remark(Step.OUTER_ID, name, "text")));
     Stream.ofNullable(outline.entryValue())

@@ -80,6 +80,15 @@ public final class Forms {
     return fact.substring(0, fact.indexOf(IS));
   }
 
+  /** Returns the facts that an entry has on the packing of a line, if that is a field. */
+  static Set<String> packingsOf(SchemaEntry entry, int place, Line line) {
+    Line details = line.isField() ? entry.find(place, Step.FORM, nameOfDetails(line.name())) : null;
+    return Stream.ofNullable(details)
+        .flatMap(form -> form.kinds().stream())
+        .filter(fact -> partOf(fact).equals(Form.PACKING))
+        .collect(Collectors.toSet());
+  }
+
   static boolean isPlain(Line form) {
     return hasDetails(form)
         ? form.kinds().stream().allMatch(fact -> fact.endsWith(PLAIN))

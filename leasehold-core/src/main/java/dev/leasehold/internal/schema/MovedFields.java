@@ -37,6 +37,18 @@ public final class MovedFields {
         .filter(name -> outline != null && !outline.moved().contains(name));
   }
 
+  /** Returns an entry that has a build's fields, with the marks of those that it moves. */
+  static SchemaEntry marked(SchemaEntry entry, BuildFields build) {
+    List<Moved> own = new ArrayList<>();
+    for (Pair pair : Guests.pairs(entry, build)) {
+      Outline outline = build.outline(pair.own());
+      if (outline != null && pair.known() != SchemaEntry.NOTHING) {
+        outline.moved().stream().sorted().forEach(name -> own.add(new Moved(pair.known(), name)));
+      }
+    }
+    return with(entry, Step.MOVED, own);
+  }
+
   public boolean needScan() {
     return !unscanned.isEmpty();
   }
@@ -54,9 +66,13 @@ public final class MovedFields {
 
   /** Returns the entry with the news that no value has any of them. */
   public SchemaEntry drained() {
+    return with(entry, Step.DRAINED, unscanned);
+  }
+
+  private static SchemaEntry with(SchemaEntry entry, Step step, List<Moved> fields) {
     List<List<Line>> places = new ArrayList<>(entry.places());
-    for (Moved moved : unscanned) {
-      Stream<Line> mark = Stream.of(Line.remark(Step.DRAINED, moved.name, "field"));
+    for (Moved moved : fields) {
+      Stream<Line> mark = Stream.of(Line.remark(step, moved.name, "field"));
       places.set(
           moved.place, Stream.concat(places.get(moved.place).stream(), mark).distinct().toList());
     }

@@ -154,6 +154,11 @@ public final class TableSchema {
     }
   }
 
+  /** Returns an entry that has this build's fields, with those marked that it moves. */
+  public SchemaEntry withMoves(SchemaEntry entry) {
+    return MovedFields.marked(entry, build);
+  }
+
   /** Returns the fields that earlier builds move, and that this one would drop. */
   public MovedFields movedIn(SchemaEntry entry) {
     return new MovedFields(entry, build);

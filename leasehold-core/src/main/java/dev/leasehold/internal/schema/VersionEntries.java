@@ -11,6 +11,8 @@ import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.version.Versions;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,16 @@ public final class VersionEntries {
   /** Null unless the codec is {@code Codecs.json}. */
   private final @Nullable BuildFields build;
 
-  /** It may run the constructors of the codec's classes. */
-  public VersionEntries(Subject subject, VersionedCodec<?> codec) {
+  private final BooleanSupplier isCurrent;
+
+  /**
+   * It may run the constructors of the codec's classes.
+   *
+   * @param isCurrent false while release 0.12.0 may run, which would drop a version's entry. Only
+   *     the layout is recorded until then
+   */
+  public VersionEntries(Subject subject, VersionedCodec<?> codec, BooleanSupplier isCurrent) {
+    this.isCurrent = isCurrent;
     this.subject = subject;
     this.codec = codec;
     version = codec.range.newest();
@@ -69,7 +79,8 @@ public final class VersionEntries {
   /** Whether this build's version is written although no build has recorded it in full. */
   public boolean isMissingIn(Versions versions) {
     return versions.written() == version
-        && !(build == null ? versions.layouts() : versions.entries()).containsKey(version);
+        && !(build == null || !isCurrent.getAsBoolean() ? versions.layouts() : versions.entries())
+            .containsKey(version);
   }
 
   private SchemaEntry recorded(SchemaEntry outer, boolean mayBeStored) {
@@ -78,12 +89,12 @@ public final class VersionEntries {
       return outer.with(versions);
     }
     SchemaEntry known = of(outer, version);
-    SchemaEntry grown = merged(known, build, outer);
+    SchemaEntry grown = MovedFields.marked(merged(known, build, outer), build);
     if (mayBeStored && !known.hasFields()) {
       grown = withFixedDefaults(grown);
     }
     return outer.with(
-        grown.equals(known)
+        grown.equals(known) || !isCurrent.getAsBoolean()
             ? versions
             : versions.withEntry(version, new String(grown.toBytes(), UTF_8)));
   }
@@ -100,6 +111,31 @@ public final class VersionEntries {
                   + " version %d. %s")
               .formatted(version, outer.versions().nextAfter(version), misfit.getMessage()),
           misfit);
+    }
+  }
+
+  /**
+   * Throws {@link CodecException} if functions on JSON would take stored values to another Kotlin
+   * value class. They see only its bits, so a {@code UByte} of 200 would become an {@code Int} of
+   * -56.
+   */
+  public void requireSamePackings(SchemaEntry outer) {
+    int first = Math.max(outer.versions().oldest(), codec.oldestReadAsJson());
+    for (int earlier = first; build != null && earlier < version; earlier++) {
+      SchemaEntry known = of(outer, earlier);
+      for (EntryMerge.Pair pair : Guests.pairs(known, build)) {
+        for (Line own : build.entry.at(pair.own())) {
+          Set<String> before = Forms.packingsOf(known, pair.known(), own);
+          Set<String> now = Forms.packingsOf(build.entry, pair.own(), own);
+          if (!before.isEmpty() && !before.containsAll(now)) {
+            throw EntryMerge.refusal(
+                "The field '%s' has another Kotlin value class than in version %d. Its JSON has only"
+                    + " the bits of that class, so Migration.json would change its value. Use"
+                    + " Migration.of, which converts between the two classes",
+                own.name(), earlier);
+          }
+        }
+      }
     }
   }
 

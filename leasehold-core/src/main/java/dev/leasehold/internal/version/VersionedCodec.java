@@ -272,6 +272,15 @@ public final class VersionedCodec<V> implements Codec<V> {
     return body;
   }
 
+  /** Returns the first version from which only functions on JSON lead to the newest. */
+  public int oldestReadAsJson() {
+    int version = range.newest();
+    while (version > range.oldest() && stepTo(version) instanceof JsonStep) {
+      version--;
+    }
+    return version;
+  }
+
   private Step stepTo(int version) {
     return steps.get(version - range.oldest() - 1);
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +119,21 @@ class GeneratedVersionsTest {
     assertThat(refused).isGreaterThan(builds.size() * builds.size() / 2);
   }
 
+  record Wallet(long gold) {}
+
+  @Test
+  void onlyTheLayoutIsRecordedWhileRelease012MayRun() {
+    VersionedCodec<?> codec = version1((JsonCodec<?>) Codecs.json(Wallet.class));
+    SchemaEntry switched = SchemaEntry.NONE.with(Versions.NONE.switchedTo(1));
+
+    SchemaEntry early = new VersionEntries(Subject.table("t"), codec, () -> false).joined(switched);
+    SchemaEntry late = new VersionEntries(Subject.table("t"), codec, () -> true).joined(early);
+
+    assertThat(early.versions().layouts()).containsOnlyKeys(1);
+    assertThat(early.versions().entries()).isEmpty();
+    assertThat(late.versions().entries()).containsOnlyKeys(1);
+  }
+
   /** Returns 1 if the second is refused without a version. */
   private static int check(JsonCodec<?> first, JsonCodec<?> second, String pair) {
     SchemaEntry plain = stored(new TableSchema("t", first).addedTo(SchemaEntry.NONE));
@@ -146,7 +162,7 @@ class GeneratedVersionsTest {
   }
 
   private static VersionEntries build(JsonCodec<?> codec) {
-    return new VersionEntries(Subject.table("t"), version1(codec));
+    return new VersionEntries(Subject.table("t"), version1(codec), () -> true);
   }
 
   private static boolean refuses(Runnable opening) {

@@ -3,7 +3,16 @@ package dev.leasehold.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Migration;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.schema.VersionEntries;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.processes.Releases;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -69,6 +78,24 @@ class ValueClassesTest {
     assertThatThrownBy(() -> next.codec.unseal(event))
         .isInstanceOf(CodecException.class)
         .hasMessageContaining("$.part in another sense");
+  }
+
+  @Test
+  void soTheyAreInAMigrationOfTheJsonButNotInOneBetweenTheClasses() throws Exception {
+    Codec<?> first = Codecs.json(sample("UByte", "200u").getClass());
+    Codec<?> next = Codecs.json(sample("Int", "200").getClass());
+    SchemaEntry entry = new TableSchema("t", (JsonCodec<?>) first).addedTo(SchemaEntry.NONE);
+    Migration idle = Migration.json(1, json -> {}, json -> {});
+
+    assertThatThrownBy(() -> open(entry, next, idle))
+        .hasMessageContainingAll("'part'", "Migration.of");
+    open(entry, first, idle);
+    open(entry, next, Migration.of(1, first, next, player -> null));
+  }
+
+  private static void open(SchemaEntry entry, Codec<?> codec, Migration step) {
+    VersionedCodec<?> versioned = (VersionedCodec<?>) Codecs.versioned(codec, step);
+    new VersionEntries(Subject.table("t"), versioned, () -> true).requireSamePackings(entry);
   }
 
   @Test

@@ -103,7 +103,6 @@ final class LastSetters {
       Property property, @Nullable Object stored, Object made, boolean isRehearsed)
       throws IOException {
     if (property.setter == null
-        || has(property)
         || !(createsFromCarrier || (!isRehearsed && !formerParameters.isEmpty()))) {
       return;
     } else if (shape.creator.build != null) {
@@ -153,6 +152,7 @@ final class LastSetters {
     if (settling != null) {
       settling.release(property.index);
     }
+    waiting.clear(property.index);
     return true;
   }
 
