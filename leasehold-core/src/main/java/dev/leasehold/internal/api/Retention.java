@@ -74,6 +74,7 @@ final class Retention {
     change("discard", set -> bringTo(present -> 0, set));
   }
 
+  @SuppressWarnings("NullAway") // Null is the result of a void call.
   private void change(String call, Consumer<UnaryOperator<HistorySetting>> steps) {
     SettingChange.<@Nullable Void>make(
         call,
