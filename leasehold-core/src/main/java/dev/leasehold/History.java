@@ -239,7 +239,7 @@ public interface History<V> {
     EXPIRE,
     /** An {@code erase}. The key's history starts anew with it. */
     ERASE,
-    /** A {@link History#restore}. */
+    /** A {@link History#restore}, or an operator's repair with {@code --if-version}. */
     RESTORE
   }
 

@@ -157,6 +157,14 @@ public final class TableHistory<V> implements History<V> {
     }
   }
 
+  /**
+   * Stores an operator's checked bytes, or deletes the key, if that is still at a version. Its
+   * owner compares the version, as for a restore, and so it needs no history.
+   */
+  public boolean replaceAt(String name, long version, Value value) {
+    return gate.await(calls.restore(calls.key(name), value, "an operator's value", version, null));
+  }
+
   /** Whether a key is known not to have been written since it was at this version. */
   public boolean isAt(String name, long version) {
     return isAt(newestPage(calls.key(name)), version);

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.migrate;
 
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.peer.TrialMessage;
 import dev.leasehold.internal.peer.TrialMessage.Convert;
@@ -29,19 +30,31 @@ public final class Converters {
   private final Queue<Address> idle = new ArrayDeque<>();
   private final Set<Address> busy = new HashSet<>();
 
+  /** Whether a member has been silent. In a deploy, the others of its list may have gone too. */
+  private boolean isStale;
+
   public Converters(ClusterAccess cluster, Subject subject, int version) {
     this.cluster = cluster;
     this.subject = subject;
     this.version = version;
   }
 
-  /** Returns each value in this one's version, or says in each that no member can tell. */
+  /**
+   * Returns each value in this one's version, or says in each that the running builds lack the way.
+   *
+   * @throws NotAppliedException if no member has said either, so that a later try may succeed
+   */
   public List<Conversion> convertOrExplain(List<byte[]> values) {
-    String problem =
-        "no running member has a migration to version %d, in which %s is stored"
-            .formatted(version, subject);
-    return convert(values)
-        .orElseGet(() -> Collections.nCopies(values.size(), new Conversion(null, problem)));
+    return convert(values).orElseGet(() -> Collections.nCopies(values.size(), lackOfWay()));
+  }
+
+  private Conversion lackOfWay() {
+    String lacking =
+        " has a migration to version %d, in which %s is stored".formatted(version, subject);
+    if (!new Users(cluster, subject).surelyLack(version)) {
+      throw new NotAppliedException("No member answers that" + lacking + ". Start one");
+    }
+    return new Conversion(null, "no running member" + lacking);
   }
 
   /** Returns nothing if no member that has the version answers. */
@@ -76,15 +89,21 @@ public final class Converters {
   }
 
   private synchronized @Nullable Address take() {
-    while (idle.isEmpty() && !busy.isEmpty()) {
+    while (!isStale && idle.isEmpty() && !busy.isEmpty()) {
       try {
         wait();
       } catch (InterruptedException e) {
         throw Patience.interrupted();
       }
     }
-    if (idle.isEmpty()) {
+    if (isStale || idle.isEmpty()) {
+      idle.clear();
       idle.addAll(new Users(cluster, subject).converters(version));
+      idle.removeAll(busy);
+      isStale = false;
+      if (idle.isEmpty() && !busy.isEmpty()) {
+        return take();
+      }
     }
     Address member = idle.poll();
     if (member != null) {
@@ -97,6 +116,8 @@ public final class Converters {
     busy.remove(member);
     if (hasAnswered) {
       idle.add(member);
+    } else {
+      isStale = true;
     }
     notifyAll();
   }

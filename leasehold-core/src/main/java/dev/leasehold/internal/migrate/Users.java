@@ -69,6 +69,11 @@ public final class Users {
         .toList();
   }
 
+  /** Whether some build runs, and every member has said that it cannot convert to a version. */
+  boolean surelyLack(int version) {
+    return silent.isEmpty() && builds().findAny().isPresent() && converters(version).isEmpty();
+  }
+
   private static int breadth(User user) {
     return user.range().newest() - user.range().oldest();
   }

@@ -5,7 +5,6 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.Page;
-import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
 import dev.leasehold.internal.api.EntryCopies;
@@ -21,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -77,13 +75,7 @@ public abstract class RepairCommand extends MemberCommand {
         inquiry,
         key.table(),
         table -> {
-          Row row = inquiry.read(key);
-          byte[] value = Value.of(row.value()).bare().bytes();
-          Effect effect =
-              change.make(
-                  table,
-                  key,
-                  new Row(row.version(), row.newestRequestMillis(), row.ledger(), value));
+          Effect effect = change.make(table, key, inquiry.read(key));
           return new Repaired(Names.of(key), Terminal.word(effect), effect.sentence);
         });
   }
@@ -110,19 +102,15 @@ public abstract class RepairCommand extends MemberCommand {
     }
   }
 
-  /** Writes a value only if the key still holds the bytes of a row that has just been read. */
-  static void replace(
-      Table<byte[]> table, Key key, byte @Nullable [] seen, byte @Nullable [] value) {
-    table.update(
-        key.name(),
-        present -> {
-          if (!Arrays.equals(present, seen)) {
-            throw new RefusedException(
-                "Nothing was changed: the key "
-                    + (seen == null ? "has a value" : "has just been written"));
-          }
-          return value;
-        });
+  /**
+   * Writes a value only if the key is still at the version of a row, whose time to live it keeps.
+   */
+  static void replace(Table<byte[]> table, Key key, Row seen, byte @Nullable [] value)
+      throws IOException {
+    Value next = Value.of(value).expiringAt(Value.of(seen.value()).expiresMillis());
+    if (!((TableHistory<byte[]>) table.history()).replaceAt(key.name(), seen.version(), next)) {
+      throw new IOException("Nothing was changed: the key has just been written");
+    }
   }
 
   /** {@code put}. */
@@ -181,7 +169,7 @@ public abstract class RepairCommand extends MemberCommand {
     }
 
     private Effect put(Table<byte[]> table, Key key, Row row) throws IOException {
-      byte[] present = row.value();
+      byte[] present = Value.of(row.value()).bare().bytes();
       if (text != null
           && text.matches("-?\\d+")
           && present != null
@@ -206,11 +194,11 @@ public abstract class RepairCommand extends MemberCommand {
           asWritten(check, Objects.requireNonNull(fitted(check, value, present, true)));
       value = Objects.requireNonNull(fitted(check, written, present, ifAbsent && present != null));
       if (version != null) {
-        replace(table, key, present, value);
-      } else if (ifAbsent) {
-        replace(table, key, null, value);
-      } else {
+        replace(table, key, row, value);
+      } else if (!ifAbsent) {
         table.put(key.name(), value);
+      } else if (!table.putIfAbsent(key.name(), value)) {
+        throw new IOException("Nothing was changed: the key has a value");
       }
       return Effect.WRITTEN;
     }
@@ -267,7 +255,7 @@ public abstract class RepairCommand extends MemberCommand {
               EntryCopies.namesOf(key.name()).forEach(table::delete);
             }
             if (version != null) {
-              replace(table, key, row.value(), null);
+              replace(table, key, row, null);
             } else if (row.value() != null) {
               table.delete(key.name());
             }

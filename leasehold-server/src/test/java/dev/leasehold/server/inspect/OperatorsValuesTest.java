@@ -6,6 +6,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Migration;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -134,6 +136,52 @@ class OperatorsValuesTest {
     RequestId ticket = RequestId.of("ticket", Instant.now());
     assertThat(gold.history().restore("ada", write.before(), listing.version(), ticket)).isTrue();
     assertThat(gold.get("ada")).isEqualTo(500);
+  }
+
+  /** Its constructor runs when a member checks an operator's value. */
+  record Purse(long gold) {
+    static final AtomicReference<Runnable> WHILE_CHECKED = new AtomicReference<>(() -> {});
+
+    Purse {
+      WHILE_CHECKED.getAndSet(() -> {}).run();
+    }
+  }
+
+  @Test
+  void ifVersionSeesWritesThatLeaveTheSameBytes() {
+    Table<Purse> purses = game.table("purses", Codecs.json(Purse.class));
+    purses.expiringAfter(Duration.ofDays(1)).put("ada", new Purse(0));
+    long seen = cluster.json("get", "purses/ada").get("version").asLong();
+    try (Leasehold other = member()) {
+      Table<byte[]> raw = other.table("purses", Codecs.raw());
+      Purse.WHILE_CHECKED.set(() -> raw.update("ada", same -> same));
+
+      Outcome late = cluster.run("put", "purses/ada", "{\"gold\":500}", "--if-version=" + seen);
+
+      assertThat(late.err()).contains("has just been written");
+    }
+    assertThat(purses.get("ada").gold()).isZero();
+    seen = cluster.json("get", "purses/ada").get("version").asLong();
+    cluster.json("put", "purses/ada", "{\"gold\":500}", "--if-version=" + seen);
+    assertThat(purses.get("ada").gold()).isEqualTo(500);
+    assertThat(purses.scan("", null, 1).items().get(0).expiresAt()).isPresent();
+  }
+
+  @Test
+  void aLineThatNoMemberCanBeAskedToConvertIsLeftForARerun() throws IOException {
+    Codec<Purse> codec =
+        Codecs.versioned(Codecs.json(Purse.class), Migration.json(1, up -> {}, down -> {}));
+    try (Leasehold stopping = member()) {
+      stopping.table("moved", codec).put("ada", new Purse(1));
+      cluster.json("migrate", "moved", "--to", "1");
+    }
+    String in = file("{\"key\":\"bo\",\"value\":{\"gold\":2}}");
+
+    assertThat(cluster.run("import", "moved", in).status()).isOne();
+
+    Table<Purse> purses = game.table("moved", codec);
+    assertThat(cluster.run("import", "moved", in).status()).isZero();
+    assertThat(purses.get("bo")).isEqualTo(new Purse(2));
   }
 
   @Test
