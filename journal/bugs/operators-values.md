@@ -5,7 +5,7 @@
 
 **Cause.** The commands had a check of their own, which asked a member only whether it could read the bytes, and then stored them as they came. A line's form was gone before any check.
 
-**Fix.** The member now passes them through `OutsideValues`, as HTTP does, and sends back its class's own encoding, which is what is stored. That covers a service's own codec too. In outside bytes an offset is only a spelling.
+**Fix.** The member now passes them through `OutsideValues`, as HTTP does, and sends back its class's own encoding, which is what is stored. A service's own codec only decodes the value. At first it rewrote it too, and a model-run test of this fix showed that a service which reads only a part then stripped the rest from an unchanged export (`ImportThroughReaderLosesItems`). In outside bytes an offset is only a spelling.
 If only a member could check a value and none answers, the command refuses unless it is forced. A line's spelling must suit the table's kind of codec, and `export` now chooses one that does.
 `restore-key` puts stored bytes back, so it still asks only whether they can be read.
 

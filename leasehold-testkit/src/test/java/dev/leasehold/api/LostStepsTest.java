@@ -12,10 +12,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An executor's thread that meets a full heap can lose the task that it has just taken. */
+/** In a full heap, a callback can be lost, and an executor can fail to take a task. */
+@Tag("long")
 class LostStepsTest {
   @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
   private final AtomicBoolean losesNext = new AtomicBoolean();
@@ -24,6 +27,23 @@ class LostStepsTest {
     if (!losesNext.getAndSet(false)) {
       ForkJoinPool.commonPool().execute(task);
     }
+  }
+
+  private void failing(Runnable task) {
+    if (losesNext.getAndSet(false)) {
+      throw new OutOfMemoryError("Java heap space");
+    }
+    ForkJoinPool.commonPool().execute(task);
+  }
+
+  @Test
+  void aSlowExecutorGetsEachStateOnce() throws InterruptedException {
+    Table<Long> gold = cluster.member().table("gold", Codecs.int64());
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    var unused = gold.watch("ada").forEach(state -> {}, tasks::add);
+
+    assertThat(tasks.take()).isNotNull();
+    assertThat(tasks.poll(9, TimeUnit.SECONDS)).isNull();
   }
 
   @ParameterizedTest
@@ -37,7 +57,7 @@ class LostStepsTest {
     Table<Long> gold = cluster.member().table("gold", Codecs.int64());
     gold.put("ada", 1L);
     BlockingQueue<Long> seen = new LinkedBlockingQueue<>();
-    var ended = watched.watch("ada").forEach(seen::add, inCallbacks ? sound : this::lossy);
+    var ended = watched.watch("ada").forEach(seen::add, inCallbacks ? sound : this::failing);
     assertThat(seen.take()).isEqualTo(1);
 
     losesNext.set(true);

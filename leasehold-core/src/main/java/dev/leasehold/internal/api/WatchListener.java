@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One {@code forEach} of a watch: it waits for a state, shows it, and waits for the next.
  *
- * <p>Any step between those can be lost while the heap is full, also inside a future or an
- * executor, and then nothing is thrown to anybody. So each step is safe to repeat, and the member
- * {@linkplain #mend repeats} one that seems to be missing.
+ * <p>Any step between those can be lost while the heap is full, also inside a future or a
+ * callbacks' thread, and then nothing is thrown to anybody. So each step is safe to repeat, and the
+ * member {@linkplain #mend repeats} one that seems to be missing.
  */
 final class WatchListener {
   final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -31,18 +31,23 @@ final class WatchListener {
     final WatchWait<Value> wait = watch.newWait();
     final AtomicBoolean hasBegun = new AtomicBoolean();
 
-    /** How often the member has found it waiting for the executor. */
-    int looks;
+    /** The executor gets it once, since copies would fill a queue that is only slow. */
+    final AtomicBoolean isHandedOver = new AtomicBoolean();
+
+    /** Whether the member has already found it with a state, and not handed over. */
+    boolean wasSeenWaiting;
 
     void arrived() {
       try {
         if (wait.future().isCancelled()) {
           ended.complete(null);
-        } else {
+        } else if (!isHandedOver.getAndSet(true)) {
           executor.execute(this);
         }
       } catch (RuntimeException refused) {
         fail(refused);
+      } catch (OutOfMemoryError full) {
+        isHandedOver.set(false);
       }
     }
 
@@ -110,18 +115,15 @@ final class WatchListener {
     }
   }
 
-  /**
-   * Whether a step may have been lost. One thread asks every few seconds. A state may also wait for
-   * an executor that is only slow, so it is handed over again ever more rarely.
-   */
+  /** Whether a step may have been lost. One thread asks every few seconds. */
   boolean needsMending() {
     Round last = round;
-    return isBroken.get()
-        || (last != null
-            && last.wait.given() != null
-            && !last.hasBegun.get()
-            && ++last.looks > 1
-            && Integer.bitCount(last.looks) == 1);
+    if (last == null || last.wait.given() == null || last.isHandedOver.get()) {
+      return isBroken.get();
+    }
+    boolean isLate = last.wasSeenWaiting;
+    last.wasSeenWaiting = true;
+    return isLate || isBroken.get();
   }
 
   /** It may run the listener, if its executor has no thread of its own. */
@@ -129,7 +131,7 @@ final class WatchListener {
     Round last = round;
     if (isBroken.getAndSet(false)) {
       goOn();
-    } else if (last != null) {
+    } else if (last != null && last.wait.given() != null) {
       last.arrived();
     }
   }

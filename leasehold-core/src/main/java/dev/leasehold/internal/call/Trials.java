@@ -5,6 +5,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.PlainCodecs;
+import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.FieldSurvey;
 import dev.leasehold.internal.key.OwnedTable;
@@ -152,11 +153,17 @@ public final class Trials {
   private static Conversion rewritten(Codec<?> codec, @Nullable VersionUse use, byte[] value) {
     Conversion made;
     try {
-      byte[] written = OutsideValues.asWritten(codec, value);
-      made =
-          use == null
-              ? new Conversion(written, "")
-              : use.convert(written, null, VersionMark.versionOfAny(value));
+      if ((use == null ? codec : use.codec.plain) instanceof Schema) {
+        byte[] written = OutsideValues.asWritten(codec, value);
+        made =
+            use == null
+                ? new Conversion(written, "")
+                : use.convert(written, null, VersionMark.versionOfAny(value));
+      } else {
+        // An application's own codec may read only a part, and not say so.
+        var unused = OutsideValues.readWhole(codec, value);
+        made = new Conversion(value, "");
+      }
     } catch (Throwable thrown) {
       made = new Conversion(null, problemOf(thrown));
     }

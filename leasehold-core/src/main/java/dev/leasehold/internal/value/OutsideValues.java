@@ -20,13 +20,18 @@ public final class OutsideValues {
    * @throws IllegalArgumentException if the value is too large
    */
   public static <V> byte[] asWritten(Codec<V> codec, byte[] bytes) {
+    return checked(codec, readWhole(codec, bytes));
+  }
+
+  /** Decodes such bytes, or throws {@link CodecException} if this build cannot read all of them. */
+  public static <V> V readWhole(Codec<V> codec, byte[] bytes) {
     Schema.Reading<V> reading = OutsideBytes.read(codec, bytes);
     UnknownFields unknown = reading.unknown();
     if (unknown != null) {
       throw new CodecException(
           "It holds " + unknown.example() + ", which this build would not store", null);
     }
-    return checked(codec, reading.value());
+    return reading.value();
   }
 
   /** Encodes a value that {@link OutsideBytes} has read, with the checks of any write. */

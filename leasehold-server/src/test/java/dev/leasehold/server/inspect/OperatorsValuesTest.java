@@ -138,6 +138,33 @@ class OperatorsValuesTest {
     assertThat(gold.get("ada")).isEqualTo(500);
   }
 
+  @Test
+  void aCodecOfTheServicesOwnChecksAValueAndDoesNotRewriteIt() {
+    Codec<String> firstWord =
+        new Codec<>() {
+          @Override
+          public byte[] encode(String word) {
+            return word.getBytes(StandardCharsets.UTF_8);
+          }
+
+          @Override
+          public String decode(byte[] bytes) {
+            String text = new String(bytes, StandardCharsets.UTF_8);
+            return text.substring(0, text.indexOf(' '));
+          }
+
+          @Override
+          public String kind() {
+            return "words";
+          }
+        };
+    game.table("words", firstWord);
+
+    assertThat(cluster.run("put", "words/ada", "sword").status()).isOne();
+    assertThat(cluster.run("put", "words/ada", "sword shield").status()).isZero();
+    assertThat(stored("words/ada")).isEqualTo("sword shield");
+  }
+
   /** Its constructor runs when a member checks an operator's value. */
   record Purse(long gold) {
     static final AtomicReference<Runnable> WHILE_CHECKED = new AtomicReference<>(() -> {});
