@@ -27,7 +27,8 @@ public class PostgresRestoreRevivesWithdrawnToken {
           site.stop(1);
           run(dir, "psql -c 'DROP SCHEMA leasehold CASCADE' -f monday.sql");
           Site.expect(
-              run(dir, "psql -c 'CALL leasehold.after_restore()'").endsWith("CALL"), "it is restored");
+              run(dir, "psql -c 'CALL leasehold.after_restore()'").endsWith("CALL"),
+              "it is restored");
           site.start(1);
           site.service(RestoreRevivesWithdrawnToken.Service.class, Web.classPath());
           int status = RestoreRevivesWithdrawnToken.put(leaked);
