@@ -59,6 +59,7 @@ final class KeyEvents<V> {
         .exceptionally(failure -> new Event(problem(failure), true));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage takes the inner future.
   private CompletableFuture<ByteBuf> fitting(Executor loop) {
     return watch
         .nextAsync()
