@@ -160,6 +160,7 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
   }
 
   @Override
+  @SuppressWarnings("NullAway") // Null stands for the result of a void call.
   public void drop() {
     var unused = SettingChange.make("drop", this::store, this::drop, null);
   }
