@@ -377,7 +377,7 @@ class IndexAgreesWithGetTest {
   private List<Field<?>> drawFields(int firstAmong) {
     Field<?> first = FIELDS.get(random.nextInt(firstAmong));
     Field<?> second = pick(FIELDS);
-    return second == first || random.nextBoolean() ? List.of(first) : List.of(first, second);
+    return second.equals(first) || random.nextBoolean() ? List.of(first) : List.of(first, second);
   }
 
   private static String[] namesOf(List<Field<?>> fields) {
