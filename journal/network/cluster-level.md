@@ -15,7 +15,10 @@ A 0.12.0 member drops what it does not know when it rewrites an entry. Connectio
 | **Rise after a minute of serving members with no old process heard** | Chosen |
 
 The minute is counted in seconds in which a renewal came, so neither a pause of the leader nor a time with no member counts. Every message counts as being heard, so an old gateway or an old `status` in a scheduled job holds the level down too, and the log names it.
-A new cluster decides with its first member, so that tests and new users never see the old formats. A rebuilt coordinator counts as new, and a member that knows the level tells it, in case a forgotten old member asks first.
+A new cluster decides with its first member, so that tests and new users never see the old formats. A member that knows the level tells a rebuilt coordinator.
+
+At first every rebuilt coordinator counted as new. A model-run test of the roll showed that one which was rebuilt in mid-roll then locked out an old member that was paused (`RebuildInRollLocksOutOldMember`). It now waits the minute if it hears a member of its predecessor that does not know the level.
+It still counts as new if every member has been restarted. Waiting then too would put each later rebuild, for good, a minute back on the old formats and their bugs.
 
 ## A wrong first design
 

@@ -248,6 +248,7 @@ public final class LeaseRole implements Role<Runnable> {
       return;
     }
     applicants.heard(caller.address(), body, table);
+    leader.levelRise.heard(body);
     if (body instanceof ListRunning) {
       caller.reply(env, applicants.and(table));
     } else if (body instanceof ListMembers) {

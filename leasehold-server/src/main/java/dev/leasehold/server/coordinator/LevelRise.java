@@ -2,9 +2,12 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.List;
 import java.util.function.Supplier;
@@ -41,7 +44,9 @@ final class LevelRise {
   /** Counted one by one, so that a pause of this process passes for no more than one. */
   private int quietSeconds;
 
-  private boolean hasMetOlder;
+  /** Whether an old process, or a member of an earlier coordinator, has been heard. */
+  private boolean hasPast;
+
   private boolean isDecided;
 
   LevelRise(
@@ -67,10 +72,19 @@ final class LevelRise {
   /** Notes the sender of any message. */
   void heard(Address from) {
     if (!isDecided() && isOlder(from)) {
-      hasMetOlder = true;
+      hasPast = true;
       quietSeconds = 0;
       waitFor(from);
     }
+  }
+
+  /**
+   * Notes a request. A member of an earlier coordinator shows that the cluster is not new. It may
+   * be amid an upgrade, unless that member {@linkplain #told tells} otherwise.
+   */
+  void heard(Message request) {
+    hasPast |=
+        request instanceof Renew || (request instanceof Join join && !join.clusterId().isEmpty());
   }
 
   private boolean isOlder(Address process) {
@@ -109,7 +123,7 @@ final class LevelRise {
 
   /** Whether a member may be admitted now. A new cluster's first must start at the level. */
   boolean admit(Address member) {
-    if (table.isNew() && !hasMetOlder) {
+    if (table.isNew() && !hasPast) {
       decide();
       if (!isDecided() && env.clock().nanos() - startNanos < GREETING_NANOS) {
         return false;

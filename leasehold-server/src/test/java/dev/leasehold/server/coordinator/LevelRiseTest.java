@@ -135,6 +135,16 @@ class LevelRiseTest {
   }
 
   @Test
+  void aCoordinatorThatIsRebuiltAmidAnUpgradeWaitsTheMinute() {
+    script.call(new Renew(new Identity("one", 7, 7)));
+    Renew renew = join(1);
+    renewFor(renew, LevelRise.QUIET_SECONDS - 1);
+    assertNotReached();
+    renewFor(renew, 3);
+    assertReached();
+  }
+
+  @Test
   void aMemberRestoresItAtARebuiltCoordinator() {
     Renew renew = upgradeMember();
     script.role.receive(Script.CLIENT, new ClusterLevelIs(Level.CURRENT));
