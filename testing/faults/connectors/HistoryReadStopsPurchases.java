@@ -4,11 +4,12 @@ import javax.tools.ToolProvider;
 
 /**
  * A new build adds the field "count" to the argument of "buy", and sells three potions. A support
- * tool, whose token may only read history, then lists that player's history through an old instance.
- * It is shown the argument without the count, as if that were whole. From then on that instance
- * refuses every purchase by every player, from Java and over HTTP, also after the new build has gone,
- * while it says that it is live. It tests "A build never reads an argument in another sense than it
- * was written" (dev.leasehold), and that a read changes nothing. The control asks the new instance.
+ * tool, whose token may only read history, then lists that player's history through an old
+ * instance. It is shown the argument without the count, as if that were whole. From then on that
+ * instance refuses every purchase by every player, from Java and over HTTP, also after the new
+ * build has gone, while it says that it is live. It tests "A build never reads an argument in
+ * another sense than it was written" (dev.leasehold), and that a read changes nothing. The control
+ * asks the new instance.
  */
 public class HistoryReadStopsPurchases {
   static final String GAME =
@@ -44,7 +45,8 @@ public class HistoryReadStopsPurchases {
     Path file = Files.writeString(folder.resolve("Game.java"), source);
     String path = folder + ":" + Served.classPath();
     String[] options = {"-proc:none", "-cp", path, "-d", "" + folder, "" + file};
-    Served.need(ToolProvider.getSystemJavaCompiler().run(null, null, null, options) == 0, "a build");
+    Served.need(
+        ToolProvider.getSystemJavaCompiler().run(null, null, null, options) == 0, "a build");
     return new Served(rig, path, "Game", port, "-Xmx512m");
   }
 
@@ -62,7 +64,8 @@ public class HistoryReadStopsPurchases {
               start(rig, 7481, GAME.formatted(", int count", "Math.max(1, order.count())", ", 1"));
           String shop = Served.token(rig, "shop run:buy:gold");
           String support = Served.token(rig, "support history:gold");
-          Served.need(buy(next, shop, "ada", "{'item':'potion','count':3}").status() == 200, "a sale");
+          Served.need(
+              buy(next, shop, "ada", "{'item':'potion','count':3}").status() == 200, "a sale");
           Served.need(buy(old, shop, "bo", "{'item':'potion'}").status() == 200, "an old sale");
 
           Served asked = List.of(args).contains("control") ? next : old;
@@ -73,12 +76,18 @@ public class HistoryReadStopsPurchases {
           next.process.destroy();
           Rig.sleep(6000);
           Served.Reply later = buy(old, shop, "bo", "{'item':'potion'}");
-          Rig.say("another player's purchase at the old instance: " + later.status() + " " + later.body());
+          Rig.say(
+              "another player's purchase at the old instance: "
+                  + later.status()
+                  + " "
+                  + later.body());
           old.process.getOutputStream().write('\n');
           old.process.getOutputStream().flush();
           Rig.sleep(2000);
           Rig.say(Rig.sh("grep ^Java: " + old.log));
-          Served.verdict(isCut || later.status() != 200, "a read of history was cut short, or stopped all purchases");
+          Served.verdict(
+              isCut || later.status() != 200,
+              "a read of history was cut short, or stopped all purchases");
         });
   }
 }

@@ -3,9 +3,9 @@ import java.util.*;
 
 /**
  * An idle game keeps its coins in a double. A client reads a value and sends the very same number
- * back, in the shortest digits, as JavaScript, C#, Go and Python print it. A member on Java 17 answers
- * 400, so that client can never write that player. It tests "A value or an argument passes the same
- * checks as in Java" (http.md). The control has numbers below 2^53.
+ * back, in the shortest digits, as JavaScript, C#, Go and Python print it. A member on Java 17
+ * answers 400, so that client can never write that player. It tests "A value or an argument passes
+ * the same checks as in Java" (http.md). The control has numbers below 2^53.
  */
 public class HttpRefusesItsOwnDouble {
   record Idler(double coins) {}
@@ -32,7 +32,8 @@ public class HttpRefusesItsOwnDouble {
             String back = Rig.sh("node -p 'JSON.stringify(" + read + ")'");
             Served.need(back.startsWith("{"), "Node runs: " + back);
             Served.Reply put = served.call(token, "PUT", "tables/idler/keys/ada", back);
-            if (put.status() != 204 && refused++ == 0) Rig.say(read + " sent as " + back + ": " + put);
+            if (put.status() != 204 && refused++ == 0)
+              Rig.say(read + " sent as " + back + ": " + put);
           }
           Rig.say(refused + " of 100 values could not be written back");
           Served.verdict(refused > 0, "a number that HTTP has shown is refused");

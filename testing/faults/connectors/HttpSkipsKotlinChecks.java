@@ -3,9 +3,9 @@ import java.util.*;
 /**
  * A Kotlin game keeps amounts in a value class whose init block refuses a negative one, so no
  * Kotlin code can make such an amount. An HTTP client sends a price of -1,000,000 to the command
- * "buy", which is run, and makes gold. A PUT stores a negative purse.
- * It tests "A value or an argument passes the same checks as in Java, and your
- * constructors run on it" (http.md). In the control, the class is a data class with the same init.
+ * "buy", which is run, and makes gold. A PUT stores a negative purse. It tests "A value or an
+ * argument passes the same checks as in Java, and your constructors run on it" (http.md). In the
+ * control, the class is a data class with the same init.
  */
 public class HttpSkipsKotlinChecks {
   static final String GAME =
@@ -41,7 +41,8 @@ public class HttpSkipsKotlinChecks {
         () -> {
           boolean control = List.of(args).contains("control");
           Rig rig = new Rig(1, 1, 200).up();
-          KotlinGame game = new KotlinGame(rig, GAME.formatted(control ? "data" : "@JvmInline value"));
+          KotlinGame game =
+              new KotlinGame(rig, GAME.formatted(control ? "data" : "@JvmInline value"));
           String gold = control ? "{'n':'%d'}" : "'%d'";
           String token = Served.token(rig, "shop read:player write:player run:buy:player");
           String buy =
@@ -49,7 +50,8 @@ public class HttpSkipsKotlinChecks {
                   + gold
                   + "}}";
           Served.need(game.ask("buy -1000000").contains("must not be negative"), "Kotlin refuses");
-          Served.need(send(game, token, "POST", "procedures/buy/1", buy.formatted(30)) == 200, "a sale");
+          Served.need(
+              send(game, token, "POST", "procedures/buy/1", buy.formatted(30)) == 200, "a sale");
           send(game, token, "POST", "procedures/buy/1", buy.formatted(-1_000_000));
           boolean wrong = !game.ask("get ada").contains("n=70)");
           String player = "{'name':%s,'gold':" + gold + "}";

@@ -5,7 +5,8 @@ import java.util.*;
 
 /**
  * A helper: a service in Kotlin, compiled from its text, in a process of its own. Its function
- * open(member) opens its tables. Each member also serves HTTP, and answers lines with answer(member, words).
+ * open(member) opens its tables. Each member also serves HTTP, and answers lines with
+ * answer(member, words).
  */
 class KotlinGame {
   private static final String HEAD =

@@ -3,8 +3,8 @@ import java.util.*;
 /**
  * A Kotlin game keeps a level in a UByte and points in a UInt. The best player, with level 200 and
  * three billion points, is last in the ranking, with a negative score. A query for levels from 100
- * up misses her, and HTTP shows her level as -56. There is no fault and no deploy. It tests "Numbers
- * sort by their exact value" (Index) and "The highest value of the first field has rank 1"
+ * up misses her, and HTTP shows her level as -56. There is no fault and no deploy. It tests
+ * "Numbers sort by their exact value" (Index) and "The highest value of the first field has rank 1"
  * (ranking.md). The control has the same numbers in a Short and a Long.
  */
 public class KotlinUnsignedRanksLast {

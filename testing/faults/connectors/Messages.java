@@ -8,11 +8,21 @@ class Messages {
   /** It is: message Player { string name = 1; int64 gold = 2; reserved 3; } */
   static void serve(String[] args) throws Exception {
     DescriptorProto.Builder type = DescriptorProto.newBuilder().setName("Player");
-    type.addFieldBuilder().setName("name").setNumber(1).setType(FieldDescriptorProto.Type.TYPE_STRING);
-    type.addFieldBuilder().setName("gold").setNumber(2).setType(FieldDescriptorProto.Type.TYPE_INT64);
+    type.addFieldBuilder()
+        .setName("name")
+        .setNumber(1)
+        .setType(FieldDescriptorProto.Type.TYPE_STRING);
+    type.addFieldBuilder()
+        .setName("gold")
+        .setNumber(2)
+        .setType(FieldDescriptorProto.Type.TYPE_INT64);
     type.addReservedRangeBuilder().setStart(3).setEnd(4);
     FileDescriptorProto file =
-        FileDescriptorProto.newBuilder().setName("p.proto").setSyntax("proto3").addMessageType(type).build();
+        FileDescriptorProto.newBuilder()
+            .setName("p.proto")
+            .setSyntax("proto3")
+            .addMessageType(type)
+            .build();
     Message prototype =
         DynamicMessage.getDefaultInstance(
             Descriptors.FileDescriptor.buildFrom(file, new Descriptors.FileDescriptor[0])

@@ -1,8 +1,9 @@
 /**
  * The service has given up field 3 of its message, and reserved the number. A client with the older
- * schema puts 50 gems into it. The PUT is answered 204, and the gems are not stored. It tests "A field
- * that the class would not store is refused, and the answer names it" (http.md), which holds for a
- * retired field of JSON. The control sends them in field 4, which is not reserved, and gets 400.
+ * schema puts 50 gems into it. The PUT is answered 204, and the gems are not stored. It tests "A
+ * field that the class would not store is refused, and the answer names it" (http.md), which holds
+ * for a retired field of JSON. The control sends them in field 4, which is not reserved, and gets
+ * 400.
  */
 public class ProtobufPutDropsReservedField {
   public static void main(String[] args) throws Exception {
@@ -17,7 +18,8 @@ public class ProtobufPutDropsReservedField {
           Served.need(Messages.put(http, token, ada).status() == 204, "Ada is stored");
           boolean taken = Messages.put(http, token, ada + gems).status() == 204;
           Served.verdict(
-              taken && !Messages.get(http, token).endsWith(gems), "an acknowledged field was dropped");
+              taken && !Messages.get(http, token).endsWith(gems),
+              "an acknowledged field was dropped");
         });
   }
 }

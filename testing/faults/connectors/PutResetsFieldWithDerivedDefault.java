@@ -1,9 +1,10 @@
 /**
- * A plain record has the field giftWaiting, which older values lack. For those it is true from level
- * 30 up, as in Kotlin's "val giftWaiting: Boolean = level >= 30". A player claims the gift. An old
- * client then renames her with a PUT that lacks the field, under the right If-Match. It gets 204, the
- * acknowledged claim is undone, and she claims the gift again. It tests "A PUT that leaves out a field
- * is refused if the key has that field set" (http.md). In the control the default is always true.
+ * A plain record has the field giftWaiting, which older values lack. For those it is true from
+ * level 30 up, as in Kotlin's "val giftWaiting: Boolean = level >= 30". A player claims the gift.
+ * An old client then renames her with a PUT that lacks the field, under the right If-Match. It gets
+ * 204, the acknowledged claim is undone, and she claims the gift again. It tests "A PUT that leaves
+ * out a field is refused if the key has that field set" (http.md). In the control the default is
+ * always true.
  */
 public class PutResetsFieldWithDerivedDefault {
   static final String GAME =
@@ -39,12 +40,15 @@ public class PutResetsFieldWithDerivedDefault {
           String token = Served.token(rig, "site read:hero write:hero run:claim:hero");
           String path = "tables/hero/keys/ada";
           String claim = Served.json("{'keys':[{'table':'hero','key':'ada'}]}");
-          Served.need(game.call(token, "POST", "procedures/claim/1", claim).status() == 200, "a claim");
-          Served.need(game.call(token, "POST", "procedures/claim/1", claim).status() == 409, "only one");
+          Served.need(
+              game.call(token, "POST", "procedures/claim/1", claim).status() == 200, "a claim");
+          Served.need(
+              game.call(token, "POST", "procedures/claim/1", claim).status() == 409, "only one");
           Served.Reply read = game.call(token, "GET", path, null);
           Rig.say("GET: " + read);
           String old = Served.json("{'name':'Lovelace','level':50,'gems':'100'}");
-          Rig.say("PUT " + old + ": " + game.call(token, "PUT", path, old, "If-Match", read.etag()));
+          Rig.say(
+              "PUT " + old + ": " + game.call(token, "PUT", path, old, "If-Match", read.etag()));
           Rig.say("GET: " + game.call(token, "GET", path, null));
           Served.Reply again = game.call(token, "POST", "procedures/claim/1", claim);
           Rig.say("a further claim: " + again);

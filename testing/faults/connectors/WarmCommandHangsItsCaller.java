@@ -5,10 +5,11 @@ import java.util.concurrent.*;
 
 /**
  * A command has a bug: for one argument it never returns. Once it has run 200 times in a member, a
- * call with that argument never times out. A blocking apply hangs, async().apply() never returns its
- * future, which stops the game's loop, and an HTTP request gets no answer. The member says that it is
- * live. It tests "If a function never returns, its call times out" (guide.md) and "its call ends at
- * its timeout" (Procedure). In the control the command has run only 20 times, and each call ends in 3 s.
+ * call with that argument never times out. A blocking apply hangs, async().apply() never returns
+ * its future, which stops the game's loop, and an HTTP request gets no answer. The member says that
+ * it is live. It tests "If a function never returns, its call times out" (guide.md) and "its call
+ * ends at its timeout" (Procedure). In the control the command has run only 20 times, and each call
+ * ends in 3 s.
  */
 public class WarmCommandHangsItsCaller {
   static final Command<Long, Long, Long> ROLL =
@@ -59,7 +60,10 @@ public class WarmCommandHangsItsCaller {
           threads.submit(
               () -> {
                 try {
-                  return "" + (key.equals("apply") ? dice.apply(key, ROLL, -1L) : dice.async().apply(key, ROLL, -1L));
+                  return ""
+                      + (key.equals("apply")
+                          ? dice.apply(key, ROLL, -1L)
+                          : dice.async().apply(key, ROLL, -1L));
                 } catch (LeaseholdException e) {
                   return Rig.why(e);
                 }
@@ -67,7 +71,8 @@ public class WarmCommandHangsItsCaller {
     }
     calls.put(
         "HTTP",
-        threads.submit(() -> "" + served.call(token, "POST", "procedures/roll/1", body.formatted(-1))));
+        threads.submit(
+            () -> "" + served.call(token, "POST", "procedures/roll/1", body.formatted(-1))));
 
     Rig.sleep(15_000);
     boolean hung = false;

@@ -1,11 +1,11 @@
 import java.util.*;
 
 /**
- * A Kotlin game's gold nears the end of its UInt, so a deploy widens it to a ULong, with the migration
- * that migrations.md gives for "widen a number". A player with three billion gold then has 18
- * quintillion, and a level of 200 in a UByte becomes -56 in an Int. The dry run finds nothing, and migrate
- * reports success. It tests P8, and "checks that none loses anything" (migrations.md).
- * The control widens an Int and a Short.
+ * A Kotlin game's gold nears the end of its UInt, so a deploy widens it to a ULong, with the
+ * migration that migrations.md gives for "widen a number". A player with three billion gold then
+ * has 18 quintillion, and a level of 200 in a UByte becomes -56 in an Int. The dry run finds
+ * nothing, and migrate reports success. It tests P8, and "checks that none loses anything"
+ * (migrations.md). The control widens an Int and a Short.
  */
 public class WideningCorruptsKotlinUnsigned {
   static final String GAME =
@@ -52,7 +52,8 @@ public class WideningCorruptsKotlinUnsigned {
           Rig.say(rig.cli("migrate", "hero", "--to", "1"));
           String after = next.ask("get ada");
           Served.verdict(
-              after.startsWith("Hero") && !after.equals(before), "the manual's migration changed the numbers");
+              after.startsWith("Hero") && !after.equals(before),
+              "the manual's migration changed the numbers");
         });
   }
 }

@@ -25,7 +25,8 @@ public class MigrateOutrunsCheckOfIndex {
           try (Leasehold old = studio.member().withTimeout(Duration.ofSeconds(30))) {
             var players = old.table("player", Builds.OLD).async();
             Rig.Tally stored =
-                Rig.pump(PLAYERS, 200, 120, i -> players.put(name(i), new Builds.OldPlayer("n", i)));
+                Rig.pump(
+                    PLAYERS, 200, 120, i -> players.put(name(i), new Builds.OldPlayer("n", i)));
             Studio.need(stored.ok() == PLAYERS, "all players are stored");
           }
           Leasehold member = studio.member().withTimeout(Duration.ofSeconds(30));

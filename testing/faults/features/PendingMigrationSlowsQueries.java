@@ -18,7 +18,8 @@ public class PendingMigrationSlowsQueries {
   record Player(long level, List<Item> bag, long fame) {}
 
   static long queriesPerSecond(Index<?> index) throws Exception {
-    Rig.Tally tally = Rig.pump(Long.MAX_VALUE, 32, 4, i -> index.atLeast(i % 500).keysAsync(null, 10));
+    Rig.Tally tally =
+        Rig.pump(Long.MAX_VALUE, 32, 4, i -> index.atLeast(i % 500).keysAsync(null, 10));
     Rig.say("" + tally);
     return tally.ok() / 4;
   }
@@ -32,12 +33,14 @@ public class PendingMigrationSlowsQueries {
           long before;
           try (Leasehold old = studio.member().withTimeout(Duration.ofSeconds(30))) {
             Table<OldPlayer> players = old.table("player", Codecs.json(OldPlayer.class));
-            Rig.Tally stored = Rig.pump(1000, 50, 99, i -> players.async().put("p" + i, new OldPlayer(i, bag)));
+            Rig.Tally stored =
+                Rig.pump(1000, 50, 99, i -> players.async().put("p" + i, new OldPlayer(i, bag)));
             Studio.need(stored.ok() == 1000, "all players are stored");
             before = queriesPerSecond(players.index("level").create());
           }
           LongAdder ups = new LongAdder();
-          Migration addsFame = Migration.json(1, player -> ups.increment(), player -> player.remove("fame"));
+          Migration addsFame =
+              Migration.json(1, player -> ups.increment(), player -> player.remove("fame"));
           Index<Player> byLevel =
               studio
                   .member()
@@ -48,7 +51,13 @@ public class PendingMigrationSlowsQueries {
           queriesPerSecond(byLevel);
           ups.reset();
           long after = queriesPerSecond(byLevel);
-          Rig.say(before + " queries a second became " + after + ", with " + ups.sum() / 4 + " conversions");
+          Rig.say(
+              before
+                  + " queries a second became "
+                  + after
+                  + ", with "
+                  + ups.sum() / 4
+                  + " conversions");
           return after < before / 5 && ups.sum() / 4 > 500;
         });
   }

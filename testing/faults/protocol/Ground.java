@@ -90,17 +90,30 @@ final class Ground {
         postgres
             ? new String[] {"--coordinators", COORDINATOR, "--gateways", "127.0.0.1:7410"}
             : new String[] {
-              "--coordinators", COORDINATOR, "--shard", "127.0.0.1:7410", "--shard", "127.0.0.1:7420"
+              "--coordinators",
+              COORDINATOR,
+              "--shard",
+              "127.0.0.1:7410",
+              "--shard",
+              "127.0.0.1:7420"
             };
     need(command("init", layout).start().waitFor() == 0, "init");
     Path file = dir.resolve("c.properties");
     for (String c : config)
       Files.writeString(
           file,
-          Files.readString(file).replaceAll("(?m)^" + c.split("=")[0] + ".*$", "") + "\n" + c + "\n");
+          Files.readString(file).replaceAll("(?m)^" + c.split("=")[0] + ".*$", "")
+              + "\n"
+              + c
+              + "\n");
     if (postgres) {
       if (args.contains("hardship"))
-        need(Rig.sh("mkdir %1$s/pg && mount -t tmpfs -o size=900m,uid=65534,mode=700 tmpfs %1$s/pg".formatted(dir)).isEmpty(), "a small disk");
+        need(
+            Rig.sh(
+                    "mkdir %1$s/pg && mount -t tmpfs -o size=900m,uid=65534,mode=700 tmpfs %1$s/pg"
+                        .formatted(dir))
+                .isEmpty(),
+            "a small disk");
       pg("initdb -D pg -U postgres -A trust -E UTF8 --no-locale --no-sync");
       Files.writeString(
           dir.resolve("pg/postgresql.conf"),
@@ -133,7 +146,12 @@ final class Ground {
   void start(int... ports) throws Exception {
     for (int port : ports) {
       ProcessBuilder b =
-          command("server", "--listen", "127.0.0.1:" + port, "--http", "" + (9400 + (port - 7400) / 10));
+          command(
+              "server",
+              "--listen",
+              "127.0.0.1:" + port,
+              "--http",
+              "" + (9400 + (port - 7400) / 10));
       if (!postgres || port == 7400) b.command().addAll(List.of("--data", dir + "/data-" + port));
       if (port == 7400) b.environment().remove("LEASEHOLD_POSTGRES_URL");
       b.command().add(1, "-XX:+ExitOnOutOfMemoryError");

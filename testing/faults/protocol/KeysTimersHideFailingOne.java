@@ -25,7 +25,8 @@ public class KeysTimersHideFailingOne {
           Codecs.none(),
           (guild, count) -> {
             for (int i = 0; i < count; i++)
-              guild.schedule("dues-" + (1000 + i), guild.now().plus(Duration.ofDays(30)), PAY, null);
+              guild.schedule(
+                  "dues-" + (1000 + i), guild.now().plus(Duration.ofDays(30)), PAY, null);
             guild.schedule("war-starts", guild.now().plus(Duration.ofHours(1)), PAY, null);
             guild.schedule("weekly-payout", guild.now(), PAY, null);
             return null;

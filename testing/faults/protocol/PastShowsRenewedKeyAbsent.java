@@ -4,10 +4,10 @@ import java.time.*;
 /**
  * A session is renewed by an {@code update} in its last moment, from a member that does not own it.
  * The lambda sees the value, and the renewal returns, so the key never expired. But its record is
- * dated when the result reaches the owner, which is after the old time. {@code History.at} then says
- * that the key was absent in between, and a restore to that moment deletes it. There is no fault,
- * and the lambda is quick. The control renews each session half a second earlier. With {@code
- * postgres} the store is PostgreSQL behind a gateway.
+ * dated when the result reaches the owner, which is after the old time. {@code History.at} then
+ * says that the key was absent in between, and a restore to that moment deletes it. There is no
+ * fault, and the lambda is quick. The control renews each session half a second earlier. With
+ * {@code postgres} the store is PostgreSQL behind a gateway.
  */
 public class PastShowsRenewedKeyAbsent {
   public static void main(String[] args) {
@@ -44,9 +44,11 @@ public class PastShowsRenewedKeyAbsent {
                     .formatted(
                         key, ends, listing.entries().get(0).time(), then.value(), other.get(key)));
             boolean restored = history.restore(key, then, listing.version(), null);
-            Rig.say("a restore to that moment returns " + restored + ", and leaves " + other.get(key));
+            Rig.say(
+                "a restore to that moment returns " + restored + ", and leaves " + other.get(key));
           }
-          Rig.say(wrong + " of " + renewed + " keys that were renewed in time are shown as expired");
+          Rig.say(
+              wrong + " of " + renewed + " keys that were renewed in time are shown as expired");
           Ground.need(renewed >= 3, "renewals in time");
           return wrong > 0;
         });

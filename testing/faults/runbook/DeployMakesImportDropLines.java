@@ -6,8 +6,8 @@ import java.util.*;
 /**
  * An export from before the manual's migration is imported after it. Meanwhile the service's ten
  * instances have a rolling deploy of the same build, so ten members that have the migration run at
- * every moment. The import leaves out a thousand sound lines with "no running member has a migration",
- * and a rerun never writes them. In the control the instances stay.
+ * every moment. The import leaves out a thousand sound lines with "no running member has a
+ * migration", and a rerun never writes them. In the control the instances stay.
  *
  * <p>Promises: "import, put and restore-key have a running member convert each value" and refuse it
  * only "if no member has the migration" (migrations.md), and a rerun "writes the lines that are
@@ -79,6 +79,11 @@ public class DeployMakesImportDropLines {
     Depot.need(said.status() == 0 || said.status() == 3, said);
     List<String> lines = said.text().lines().filter(line -> !line.endsWith("so far.")).toList();
     lines.stream().filter(line -> line.contains("is left out")).limit(1).forEach(Rig::say);
-    Rig.say(run + " [" + said.status() + "] " + lines.stream().filter(l -> !l.startsWith("Line ")).toList());
+    Rig.say(
+        run
+            + " ["
+            + said.status()
+            + "] "
+            + lines.stream().filter(l -> !l.startsWith("Line ")).toList());
   }
 }

@@ -4,7 +4,9 @@ import java.util.*;
 import java.util.concurrent.*;
 import java.util.stream.*;
 
-/** A cluster as an operator runs it. Servers are numbered, and each has its own copy of the file. */
+/**
+ * A cluster as an operator runs it. Servers are numbered, and each has its own copy of the file.
+ */
 final class Depot {
   interface Body {
     /** Returns whether the bug showed. */
@@ -118,7 +120,8 @@ final class Depot {
     List<String> c = new ArrayList<>(List.of(Rig.JAVA, "-XX:+ExitOnOutOfMemoryError"));
     c.addAll(options);
     c.addAll(List.of("-Djava.io.tmpdir=" + dir, "-cp", Rig.CP, "dev.leasehold.server.Main"));
-    c.addAll(List.of("server", "--config", dir + "/" + i + ".properties", "--listen", Depot.addr(i)));
+    c.addAll(
+        List.of("server", "--config", dir + "/" + i + ".properties", "--listen", Depot.addr(i)));
     c.addAll(List.of("--data", "" + data(i), "--http", "" + (9400 + i)));
     ProcessBuilder b = new ProcessBuilder(c).redirectErrorStream(true);
     b.environment().putAll(env);

@@ -4,11 +4,11 @@ import java.util.concurrent.*;
 /**
  * Support looks at a player who has no gold, and gives her 500 with {@code put --if-version}. While
  * that command runs, the game pays her 500 itself, and she spends them. The command succeeds though
- * the key is two versions on, so she is paid twice. The game's writes are timed by the moment at which
- * the command asks a member to decode its value. In the control she spends only 499.
+ * the key is two versions on, so she is paid twice. The game's writes are timed by the moment at
+ * which the command asks a member to decode its value. In the control she spends only 499.
  *
- * <p>Promise (data.md): "With --if-version, nothing changes if the game has written the key since you
- * looked".
+ * <p>Promise (data.md): "With --if-version, nothing changes if the game has written the key since
+ * you looked".
  */
 public class IfVersionOverwritesNewerWrites {
   static final CountDownLatch ASKED = new CountDownLatch(1), PLAYED = new CountDownLatch(1);
@@ -39,7 +39,8 @@ public class IfVersionOverwritesNewerWrites {
     String seen = version(depot);
 
     armed = true;
-    Depot.Running command = depot.begin("put", "player/ada", "{\"gold\":500}", "--if-version", seen);
+    Depot.Running command =
+        depot.begin("put", "player/ada", "{\"gold\":500}", "--if-version", seen);
     Depot.need(ASKED.await(60, TimeUnit.SECONDS), command.text());
     players.put("ada", new Player(500));
     players.put("ada", new Player(control ? 1 : 0));

@@ -4,10 +4,10 @@ import java.util.*;
 
 /**
  * The service has one rolling deploy of the same build while a long import runs: the new instance
- * is ready and has opened the table before the old one closes. The file's last line has a value that
- * the class's constructor refuses. The import stores it over a sound player and exits with 0, and
- * the game can read that player no more. In the control the old instance stays, and the line is left
- * out and named.
+ * is ready and has opened the table before the old one closes. The file's last line has a value
+ * that the class's constructor refuses. The import stores it over a sound player and exits with 0,
+ * and the game can read that player no more. In the control the old instance stays, and the line is
+ * left out and named.
  *
  * <p>Promise (data.md): "put and import refuse a value that does not fit the table. They have none
  * of your classes, so they ask a running member to decode it. Keep your service running meanwhile".

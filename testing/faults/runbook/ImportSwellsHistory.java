@@ -6,11 +6,12 @@ import java.util.*;
 /**
  * A table keeps history, and 15,000 small values under UUIDs are imported into it. Each line then
  * has about 9 KB of history, which names some sixty unrelated players as partners in a transaction.
- * So {@code History.restore} also refuses to take a player back to before the import. In the control
- * the game writes the same values with {@code putAll}.
+ * So {@code History.restore} also refuses to take a player back to before the import. In the
+ * control the game writes the same values with {@code putAll}.
  *
  * <p>Promises: "A small change takes about 120 B before compression" (internals/store.md), and a
- * record's {@code partners()} are where to "follow an item from one player to another" (history.md).
+ * record's {@code partners()} are where to "follow an item from one player to another"
+ * (history.md).
  */
 public class ImportSwellsHistory {
   record Player(long gold) {}
@@ -24,7 +25,10 @@ public class ImportSwellsHistory {
   static boolean play(boolean control) throws Exception {
     Depot depot = Depot.of(0, 1, 1).up();
     Table<Player> players =
-        depot.member().withTimeout(Duration.ofSeconds(20)).table("player", Codecs.json(Player.class));
+        depot
+            .member()
+            .withTimeout(Duration.ofSeconds(20))
+            .table("player", Codecs.json(Player.class));
     History<Player> history = players.history();
     history.keepFor(Duration.ofDays(30));
 
@@ -48,7 +52,8 @@ public class ImportSwellsHistory {
     depot.must("backup", "all.backup");
     Rig.say(
         "the lines have %d KB; each left %d B of history; the backup has %d KB"
-            .formatted(lines.length() >> 10, each, Files.size(depot.dir.resolve("all.backup")) >> 10));
+            .formatted(
+                lines.length() >> 10, each, Files.size(depot.dir.resolve("all.backup")) >> 10));
     History.Listing<Player> listing = history.list(ada, null, 10);
     History.Entry<Player> write = listing.entries().get(0);
     Rig.say("one player's record names " + write.partners().size() + " partners");

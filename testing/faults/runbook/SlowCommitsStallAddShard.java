@@ -3,10 +3,11 @@ import java.util.*;
 import java.util.concurrent.*;
 
 /**
- * Two shards have 5,000 small keys, and each sync takes 90 ms more. The game has eight instances and makes 1,000 transfers a
- * second, which all succeed. Then {@code add-shard} makes no progress: each seal ends after 120 ms,
- * before its transfers have, and the next holds the same keys again. It ends once the game stops. In
- * the control the same keys get twice as many plain writes on the same disks.
+ * Two shards have 5,000 small keys, and each sync takes 90 ms more. The game has eight instances
+ * and makes 1,000 transfers a second, which all succeed. Then {@code add-shard} makes no progress:
+ * each seal ends after 120 ms, before its transfers have, and the next holds the same keys again.
+ * It ends once the game stops. In the control the same keys get twice as many plain writes on the
+ * same disks.
  *
  * <p>Promise (reshaping.md): "You can add and remove servers while the cluster serves", and "Add a
  * shard" is the runbook's remedy for slow disks.
@@ -16,7 +17,10 @@ public class SlowCommitsStallAddShard {
   static final long SYNC_MILLIS = Long.parseLong(System.getenv().getOrDefault("SYNC_MILLIS", "90"));
   static final Transfer<Long, Long, Long, Void> PAY =
       new Transfer<>(
-          "pay", 1, Codecs.int64(), Codecs.none(),
+          "pay",
+          1,
+          Codecs.int64(),
+          Codecs.none(),
           (from, to, gold) -> {
             from.set(from.get() - gold);
             to.set(to.get() + gold);
@@ -49,7 +53,8 @@ public class SlowCommitsStallAddShard {
         () -> {
           // Each instance has players of its own.
           int at = random.nextInt(8), each = KEYS / 8, first = random.nextInt(each);
-          int from = at * each + first, to = at * each + (first + 1 + random.nextInt(each - 1)) % each;
+          int from = at * each + first,
+              to = at * each + (first + 1 + random.nextInt(each - 1)) % each;
           Leasehold member = fleet.get(at);
           Table<Long> gold = member.table("gold", Codecs.int64());
           long began = System.nanoTime();

@@ -3,20 +3,24 @@ import java.util.*;
 import java.util.concurrent.*;
 
 /**
- * Two shards have 5,000 small keys, and each sync takes 130 ms more. The game has eight instances and
- * makes 1,000 transfers a second, which all succeed. Each {@code backup} then fails, and makes
- * thousands of the game's calls fail. In the control the same keys get twice as many plain writes on
- * the same disks.
+ * Two shards have 5,000 small keys, and each sync takes 130 ms more. The game has eight instances
+ * and makes 1,000 transfers a second, which all succeed. Each {@code backup} then fails, and makes
+ * thousands of the game's calls fail. In the control the same keys get twice as many plain writes
+ * on the same disks.
  *
- * <p>Promise (store.md): "Commits pause briefly to find that moment, and the cluster serves during the
- * copy."
+ * <p>Promise (store.md): "Commits pause briefly to find that moment, and the cluster serves during
+ * the copy."
  */
 public class SlowCommitsStopBackups {
   static final int KEYS = 5000;
-  static final long SYNC_MILLIS = Long.parseLong(System.getenv().getOrDefault("SYNC_MILLIS", "130"));
+  static final long SYNC_MILLIS =
+      Long.parseLong(System.getenv().getOrDefault("SYNC_MILLIS", "130"));
   static final Transfer<Long, Long, Long, Void> PAY =
       new Transfer<>(
-          "pay", 1, Codecs.int64(), Codecs.none(),
+          "pay",
+          1,
+          Codecs.int64(),
+          Codecs.none(),
           (from, to, gold) -> {
             from.set(from.get() - gold);
             to.set(to.get() + gold);
@@ -49,7 +53,8 @@ public class SlowCommitsStopBackups {
         () -> {
           // Each instance has players of its own.
           int at = random.nextInt(8), each = KEYS / 8, first = random.nextInt(each);
-          int from = at * each + first, to = at * each + (first + 1 + random.nextInt(each - 1)) % each;
+          int from = at * each + first,
+              to = at * each + (first + 1 + random.nextInt(each - 1)) % each;
           Leasehold member = fleet.get(at);
           Table<Long> gold = member.table("gold", Codecs.int64());
           long began = System.nanoTime();
@@ -74,7 +79,12 @@ public class SlowCommitsStopBackups {
       tally = new Rig.Tally();
       if (depot.show("backup", i + ".backup").status() != 0) failed++;
       Rig.sleep(3000);
-      Rig.say("meanwhile " + tally.ok() + " calls succeeded, and " + (tally.of("") - tally.ok()) + " failed");
+      Rig.say(
+          "meanwhile "
+              + tally.ok()
+              + " calls succeeded, and "
+              + (tally.of("") - tally.ok())
+              + " failed");
     }
     return failed == 2;
   }

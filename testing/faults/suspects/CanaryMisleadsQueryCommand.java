@@ -27,11 +27,15 @@ public class CanaryMisleadsQueryCommand {
                   lot -> lot.put("code", lot.get("code").asText()));
           if (!control) {
             try (Leasehold canary = site.member()) {
-              canary.table("lot", Codecs.versioned(Codecs.json(Lot.class), toNumber)).index("code").create();
+              canary
+                  .table("lot", Codecs.versioned(Codecs.json(Lot.class), toNumber))
+                  .index("code")
+                  .create();
             }
           }
           lots.put("second", new OldLot("A7"));
-          Index<OldLot> restarted = site.member().table("lot", Codecs.json(OldLot.class)).index("code").create();
+          Index<OldLot> restarted =
+              site.member().table("lot", Codecs.json(OldLot.class)).index("code").create();
 
           List<String> found = restarted.keys(null, 9).items();
           Site.expect(found.equals(List.of("first", "second")), "the game finds both");

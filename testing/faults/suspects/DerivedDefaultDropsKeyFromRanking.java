@@ -5,8 +5,9 @@ import java.util.*;
 /**
  * A deploy adds "best", the highest rating so far, which the record's constructor keeps at least as
  * high as the rating. Get shows 2400 for Ada, who has not played since. The ranking by best has no
- * place for her, and the index leaves her out, with no error. It tests P14, P15, and "A ranking reads
- * the fields as get does" (ranking.md); indexes.md warns of it. In the control she has played.
+ * place for her, and the index leaves her out, with no error. It tests P14, P15, and "A ranking
+ * reads the fields as get does" (ranking.md); indexes.md warns of it. In the control she has
+ * played.
  */
 public class DerivedDefaultDropsKeyFromRanking {
   record OldPlayer(long rating) {}

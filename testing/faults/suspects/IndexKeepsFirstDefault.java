@@ -3,10 +3,10 @@ import java.util.*;
 
 /**
  * A deploy changes the default of "lives" from 10 to 3, which is allowed, since every value has the
- * field. A later build retires the field, and stores Ada during its deploy. For the build before it,
- * get shows her with 3 lives, but the index files her under 10, also after create. It tests P14, and
- * indexes.md: when a build changes a default, "the store builds the index again". In the control the
- * first build has no index.
+ * field. A later build retires the field, and stores Ada during its deploy. For the build before
+ * it, get shows her with 3 lives, but the index files her under 10, also after create. It tests
+ * P14, and indexes.md: when a build changes a default, "the store builds the index again". In the
+ * control the first build has no index.
  */
 public class IndexKeepsFirstDefault {
   static class First {

@@ -6,10 +6,10 @@ import java.util.*;
 
 /**
  * A migration turns a player's guild from a number into a class of ids, stored as a text such as
- * "eu-7". After migrate, the index on guild still takes the field for a number. It is empty for good,
- * where("eu-7") is refused, and --verify says that it agrees. That works on 0.12.0. It tests P14, and
- * indexes.md: when a build changes a field's type, "the store builds the index again". In the control
- * only the new build creates the index.
+ * "eu-7". After migrate, the index on guild still takes the field for a number. It is empty for
+ * good, where("eu-7") is refused, and --verify says that it agrees. That works on 0.12.0. It tests
+ * P14, and indexes.md: when a build changes a field's type, "the store builds the index again". In
+ * the control only the new build creates the index.
  */
 public class IndexKeepsTypeOfOldVersion {
   record OldPlayer(long guild) {}
@@ -43,16 +43,21 @@ public class IndexKeepsTypeOfOldVersion {
               Migration.json(
                   1,
                   player -> player.put("guild", "eu-" + player.get("guild").asLong()),
-                  player -> player.put("guild", Long.parseLong(player.get("guild").asText().substring(3))));
+                  player ->
+                      player.put(
+                          "guild", Long.parseLong(player.get("guild").asText().substring(3))));
           Table<Player> players =
-              site.member().table("player", Codecs.versioned(Codecs.json(Player.class), addsRegion));
+              site.member()
+                  .table("player", Codecs.versioned(Codecs.json(Player.class), addsRegion));
           site.must("migrate", "player", "--to", "1");
           Index<Player> byGuild = players.index("guild").create();
           players.put("bo", new Player(new GuildId("us", 1)));
 
           List<String> all = byGuild.keys(null, 9).items();
           Rig.say("get shows " + players.get("ada") + ", and the index has " + all);
-          Rig.say("where(\"eu-7\") throws " + Site.failureOf(() -> byGuild.where("eu-7").keys(null, 9)));
+          Rig.say(
+              "where(\"eu-7\") throws "
+                  + Site.failureOf(() -> byGuild.where("eu-7").keys(null, 9)));
           Rig.say(site.cli("index", "player", "--verify", "guild").replace('\n', ' '));
           return !all.equals(List.of("ada", "bo"));
         });

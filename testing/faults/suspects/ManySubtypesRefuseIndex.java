@@ -5,10 +5,10 @@ import java.util.*;
 import javax.tools.ToolProvider;
 
 /**
- * A game has 50 kinds of item, each a record with a tier, a level and a price, and an index on those
- * three. That works on 0.12.0 (RELEASE=0.12.0). This build throws from index(...), so the service can
- * neither query nor drop its index, and Table.indexes() throws too. It tests upgrading.md, and
- * indexes.md: "8 indexes, of up to 4 fields each". The control has 10 kinds.
+ * A game has 50 kinds of item, each a record with a tier, a level and a price, and an index on
+ * those three. That works on 0.12.0 (RELEASE=0.12.0). This build throws from index(...), so the
+ * service can neither query nor drop its index, and Table.indexes() throws too. It tests
+ * upgrading.md, and indexes.md: "8 indexes, of up to 4 fields each". The control has 10 kinds.
  */
 public class ManySubtypesRefuseIndex {
   @SuppressWarnings("unchecked")
@@ -19,8 +19,11 @@ public class ManySubtypesRefuseIndex {
           Site site = new Site(1);
           String listed = "", records = "";
           for (int i = 10; i < (control ? 20 : 60); i++) {
-            listed += "@JsonSubTypes.Type(value = Item.K%d.class, name = \"battle_axe_%<d\"),".formatted(i);
-            records += "record K%d(int tier, int level, long price) implements Item {}".formatted(i);
+            listed +=
+                "@JsonSubTypes.Type(value = Item.K%d.class, name = \"battle_axe_%<d\"),"
+                    .formatted(i);
+            records +=
+                "record K%d(int tier, int level, long price) implements Item {}".formatted(i);
           }
           Path source = site.dir.resolve("Item.java");
           Files.writeString(
@@ -32,7 +35,8 @@ public class ManySubtypesRefuseIndex {
               """
                   .formatted(listed, records));
           Site.expect(
-              ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "" + source) == 0,
+              ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "" + source)
+                  == 0,
               "the classes compile");
           ClassLoader game = new URLClassLoader(new URL[] {site.dir.toUri().toURL()});
           Table<Object> items =
@@ -43,7 +47,8 @@ public class ManySubtypesRefuseIndex {
           RuntimeException query =
               Site.failureOf(
                   () -> {
-                    var found = items.index("tier", "level", "price").create().where(1, 2).keys(null, 9);
+                    var found =
+                        items.index("tier", "level", "price").create().where(1, 2).keys(null, 9);
                     Site.expect(found.items().equals(List.of("axe")), "the axe is found");
                   });
           RuntimeException list = Site.failureOf(items::indexes);

@@ -5,9 +5,9 @@ import java.util.*;
 /**
  * A game once renamed "level" to "rank", with an alias, and has an index on rank. A later version
  * drops the alias, and adds a field "level" with another meaning. After migrate the index on rank
- * sorts by level, for good, and --verify says that it agrees. That works on 0.12.0. It tests P14, and
- * "An index reads each value as your class does" (indexes.md). In the control only the new build
- * creates the index.
+ * sorts by level, for good, and --verify says that it agrees. That works on 0.12.0. It tests P14,
+ * and "An index reads each value as your class does" (indexes.md). In the control only the new
+ * build creates the index.
  */
 public class OldAliasMisfilesNewField {
   record OldPlayer(@JsonAlias("level") long rank) {}
@@ -34,7 +34,9 @@ public class OldAliasMisfilesNewField {
           players.put("bo", new Player(7, 1));
 
           List<Page.Item<Player>> found = byRank.where(7).page(null, 9).items();
-          Rig.say("rank 7 finds " + found.stream().map(item -> item.key() + "=" + item.value()).toList());
+          Rig.say(
+              "rank 7 finds "
+                  + found.stream().map(item -> item.key() + "=" + item.value()).toList());
           Rig.say(site.cli("index", "player", "--verify", "rank").replace('\n', ' '));
           return !found.stream().map(Page.Item::key).toList().equals(List.of("ada"));
         });

@@ -4,10 +4,10 @@ import java.util.*;
 
 /**
  * A deploy makes an Integer an int, and a long of seconds an Instant. It lists both fields in
- * Reinterpreted, as the library's refusals suggest. Get shows Ada's fame as 0, and her ban's end as an
- * Instant. But a new index and a new ranking on fame lack her, and no range of times finds her ban.
- * It tests P14, P15, "An index reads each value as your class does" (indexes.md) and "A ranking reads
- * the fields as get does" (ranking.md). In the control the new build has stored her.
+ * Reinterpreted, as the library's refusals suggest. Get shows Ada's fame as 0, and her ban's end as
+ * an Instant. But a new index and a new ranking on fame lack her, and no range of times finds her
+ * ban. It tests P14, P15, "An index reads each value as your class does" (indexes.md) and "A
+ * ranking reads the fields as get does" (ranking.md). In the control the new build has stored her.
  */
 public class ReinterpretedFieldMisleadsIndex {
   record OldPlayer(long level, Integer fame, long bannedUntil) {}
@@ -34,7 +34,13 @@ public class ReinterpretedFieldMisleadsIndex {
           List<Supplied> answers =
               List.of(
                   () -> players.index("fame").create().where(0).keys(null, 9).items(),
-                  () -> players.index("bannedUntil").create().above(Instant.now()).keys(null, 9).items(),
+                  () ->
+                      players
+                          .index("bannedUntil")
+                          .create()
+                          .above(Instant.now())
+                          .keys(null, 9)
+                          .items(),
                   () -> players.ranking("level", "fame").top(9));
           boolean wrong = false;
           for (Supplied answer : answers) {

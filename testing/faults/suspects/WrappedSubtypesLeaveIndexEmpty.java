@@ -32,7 +32,8 @@ public class WrappedSubtypesLeaveIndexEmpty {
         control -> {
           Leasehold member = new Site(1).member();
           return control
-              ? misses(member.table("lot", Codecs.json(PlainLot.class)), new PlainLot(new PlainSword(7)))
+              ? misses(
+                  member.table("lot", Codecs.json(PlainLot.class)), new PlainLot(new PlainSword(7)))
               : misses(member.table("lot", Codecs.json(Lot.class)), new Lot(new Sword(7)));
         });
   }
@@ -41,7 +42,8 @@ public class WrappedSubtypesLeaveIndexEmpty {
     lots.changes().keepFor(Duration.ofMinutes(10));
     lots.put("first", lot);
     Rig.say("get shows " + lots.get("first"));
-    Rig.say("an index on item.typo throws " + Site.failureOf(() -> lots.index("item.typo").create()));
+    Rig.say(
+        "an index on item.typo throws " + Site.failureOf(() -> lots.index("item.typo").create()));
     try {
       List<String> found = lots.index("item.level").create().where(7).keys(null, 9).items();
       List<Ranking.Place> top = lots.ranking("item.level").top(9);

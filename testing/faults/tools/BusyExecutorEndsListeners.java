@@ -4,11 +4,11 @@ import java.util.concurrent.*;
 import java.util.concurrent.atomic.*;
 
 /**
- * A service has 50 watches. Their listeners share one thread, whose queue has room for twice as many
- * tasks as there are watches. Each key is written, and one listener's call takes 15 s, as a call to
- * a service that is down would. The member hands the waiting states to the executor again and again,
- * until that refuses one. Those listeners end, and never see another state. In the control no call
- * is slow. 0.12.0 hands each state over once, and passes.
+ * A service has 50 watches. Their listeners share one thread, whose queue has room for twice as
+ * many tasks as there are watches. Each key is written, and one listener's call takes 15 s, as a
+ * call to a service that is down would. The member hands the waiting states to the executor again
+ * and again, until that refuses one. Those listeners end, and never see another state. In the
+ * control no call is slow. 0.12.0 hands each state over once, and passes.
  *
  * <p>Promises: forEach "gives each state to a listener, one after another, on an executor", and a
  * watch "always comes to the newest".
@@ -57,7 +57,13 @@ public class BusyExecutorEndsListeners {
     ends.stream()
         .filter(CompletableFuture::isCompletedExceptionally)
         .findAny()
-        .ifPresent(end -> end.exceptionally(e -> { Site.say(Rig.why(e)); return null; }));
+        .ifPresent(
+            end ->
+                end.exceptionally(
+                    e -> {
+                      Site.say(Rig.why(e));
+                      return null;
+                    }));
     return new Site.Verdict(
         newest < WATCHES,
         "all " + WATCHES + " listeners at the newest state",

@@ -8,10 +8,11 @@ import java.util.*;
  * service only reads that table, with a codec of the same kind that knows only the score. The
  * operator exports the table, stops the game for maintenance, and imports the file unchanged. The
  * leaderboard's codec rewrites each value, so every player's items are gone, and the command exits
- * with 0. With the game running, whichever member answers first does it. In the control only the game
- * runs. 0.12.0 stores the bytes as they are, and passes.
+ * with 0. With the game running, whichever member answers first does it. In the control only the
+ * game runs. 0.12.0 stores the bytes as they are, and passes.
  *
- * <p>Promise: an export that is imported gives the same values, or names the lines that it leaves out.
+ * <p>Promise: an export that is imported gives the same values, or names the lines that it leaves
+ * out.
  */
 public class ImportThroughReaderLosesItems {
   record Player(long score, String items) {}

@@ -2,12 +2,13 @@ import dev.leasehold.*;
 
 /**
  * The game uses a player's nickname. One canary runs beside it, whose class has retired that field.
- * An operator puts a player with a nickname. Whenever the canary is the first to answer the command,
- * the nickname is left out of what is stored, and the command says only that the key was written. The
- * program tries up to 15 times. In the control there is no canary. 0.12.0 stores what was typed.
+ * An operator puts a player with a nickname. Whenever the canary is the first to answer the
+ * command, the nickname is left out of what is stored, and the command says only that the key was
+ * written. The program tries up to 15 times. In the control there is no canary. 0.12.0 stores what
+ * was typed.
  *
- * <p>Promise (data.md): `put` refuses a value that the game could not write. It must drop no field in
- * silence that a running build stores.
+ * <p>Promise (data.md): `put` refuses a value that the game could not write. It must drop no field
+ * in silence that a running build stores.
  */
 public class PutInDeployDropsGivenField {
   record Player(long gold, String nick) {}

@@ -3,8 +3,8 @@ import java.nio.file.*;
 
 /**
  * An operator writes 1000000 into a file with an editor, which ends the line, and gives it to `put
- * --file` for a table of numbers. Its eight bytes are stored as 3.5 quintillion gold, and the command
- * exits with 0. In the control the number has one digit less, and is refused.
+ * --file` for a table of numbers. Its eight bytes are stored as 3.5 quintillion gold, and the
+ * command exits with 0. In the control the number has one digit less, and is refused.
  *
  * <p>Promise (data.md): "A table of numbers takes no text".
  */

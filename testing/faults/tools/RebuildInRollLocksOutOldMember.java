@@ -5,19 +5,20 @@ import java.util.*;
 /**
  * A cluster is in the roll from 0.12.0, with four new members and an old one, which the operator
  * keeps so as to have a way back. The coordinator's disk is lost, and it is rebuilt as recovery.md
- * says, while the members run. The old member is paused for a few seconds as the coordinator starts.
- * That takes the cluster for a new one and ends the upgrade at once, without the minute's wait, so
- * the old member is refused for good. In the control the coordinator only restarts, with the same
- * pause.
+ * says, while the members run. The old member is paused for a few seconds as the coordinator
+ * starts. That takes the cluster for a new one and ends the upgrade at once, without the minute's
+ * wait, so the old member is refused for good. In the control the coordinator only restarts, with
+ * the same pause.
  *
- * <p>Promises (upgrading.md): "While any process of 0.12.0 runs, the cluster keeps to that release's
- * formats", and "To keep that choice for longer, leave one old member running". (recovery.md):
- * "Members rejoin by themselves".
+ * <p>Promises (upgrading.md): "While any process of 0.12.0 runs, the cluster keeps to that
+ * release's formats", and "To keep that choice for longer, leave one old member running".
+ * (recovery.md): "Members rejoin by themselves".
  */
 public class RebuildInRollLocksOutOldMember {
   public static void main(String[] args) throws Exception {
     if (args.length > 0 && args[0].equals("serve")) {
-      Table<Long> gold = Leasehold.builder().coordinators(args[1]).start().table("gold", Codecs.int64());
+      Table<Long> gold =
+          Leasehold.builder().coordinators(args[1]).start().table("gold", Codecs.int64());
       for (long i = 0; ; i++, Thread.sleep(200)) {
         try {
           gold.put("ada", i);

@@ -4,10 +4,10 @@ import java.nio.file.*;
 import java.util.*;
 
 /**
- * A cluster is at step 5 of the roll from 0.12.0: its servers and commands are new, and its member is
- * still old. That member serves a table with a codec of its own. `put` and `import` of a sound value
- * are refused, since "no member that has opened it answers. Start one". In the control the member is
- * new.
+ * A cluster is at step 5 of the roll from 0.12.0: its servers and commands are new, and its member
+ * is still old. That member serves a table with a codec of its own. `put` and `import` of a sound
+ * value are refused, since "no member that has opened it answers. Start one". In the control the
+ * member is new.
  *
  * <p>Promises (upgrading.md): "Use the new release's commands from now on", and "Deploy the members
  * at any pace". (data.md): "a member that has opened the table must be running".
