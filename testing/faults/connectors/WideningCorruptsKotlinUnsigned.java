@@ -5,7 +5,7 @@ import java.util.*;
  * migration that migrations.md gives for "widen a number". A player with three billion gold then
  * has 18 quintillion, and a level of 200 in a UByte becomes -56 in an Int. The dry run finds
  * nothing, and migrate reports success. It tests P8, and "checks that none loses anything"
- * (migrations.md). The control widens an Int and a Short.
+ * (migrations.md). It passes if that build is refused. The control widens an Int and a Short.
  */
 public class WideningCorruptsKotlinUnsigned {
   static final String GAME =
@@ -13,14 +13,10 @@ public class WideningCorruptsKotlinUnsigned {
       data class Hero(val gold: %s, val level: %s)
 
       val procedures = arrayOf<Procedure<*, *>>()
-      lateinit var heroes: Table<Hero>
-
-      fun open(member: Leasehold) {
-        val plain = Codecs.json(Hero::class.java)
-        heroes = member.table("hero", %s)
-      }
-
+      fun open(member: Leasehold) {}
       fun answer(member: Leasehold, words: List<String>): Any? {
+        val plain = Codecs.json(Hero::class.java)
+        val heroes = member.table("hero", %s)
         if (words[0] == "put") heroes.put(words[1], Hero(%s))
         return heroes.get(words[1])
       }
@@ -46,7 +42,11 @@ public class WideningCorruptsKotlinUnsigned {
                   control
                       ? GAME.formatted("Long", "Int", WIDENED, "1, 1")
                       : GAME.formatted("ULong", "Int", WIDENED, "1u, 1"));
-          next.ask("get ada");
+          if (next.ask("get ada").contains("This build cannot use the table")) {
+            Served.need(
+                !control && old.ask("get ada").equals(before), "only this change is refused");
+            Served.verdict(false, "");
+          }
           old.http.process.destroy();
           Rig.say(Served.command(rig, "migrate hero --to 1 --dry-run"));
           Rig.say(rig.cli("migrate", "hero", "--to", "1"));

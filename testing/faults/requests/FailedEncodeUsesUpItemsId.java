@@ -31,6 +31,10 @@ public class FailedEncodeUsesUpItemsId {
         public Long decode(byte[] bytes) {
           return Long.valueOf(new String(bytes, StandardCharsets.UTF_8));
         }
+
+        public String kind() {
+          return "own";
+        }
       };
   static final Topic<Long> TAXES = new Topic<>("taxes", Codecs.int64());
   static final Command<Long, Long, Void> BUY =

@@ -25,6 +25,10 @@ public class AbsentClassBehindOuterFailsCallWithId {
         static final class BagCodec implements Codec<Bag> {
           public byte[] encode(Bag bag) { return String.join(",", bag.items().stream().map(item -> item.name).toList()).getBytes(); }
           public Bag decode(byte[] bytes) { return Bag.of(List.of(new String(bytes).split(","))); }
+
+          public String kind() {
+            return "own";
+          }
         }
         public static void main(String[] args) throws Exception {
           Leasehold member = Edition.join();

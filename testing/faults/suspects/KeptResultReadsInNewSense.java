@@ -19,6 +19,10 @@ public class KeptResultReadsInNewSense {
         static final Codec<Hand> BY_NAME = new Codec<>() {
           public byte[] encode(Hand hand) { return hand.item().name().getBytes(); }
           public Hand decode(byte[] bytes) { return new Hand(Item.valueOf(new String(bytes))); }
+
+          public String kind() {
+            return "own";
+          }
         };
         static final Command<Hand, Void, Hand> BUY =
             new Command<>("buy", 1, Codecs.none(), Codecs.json(Hand.class), (hand, none) -> {

@@ -23,6 +23,10 @@ public class LargeBagPassesAsRetry {
             bag.addAll(parts.subList(1, parts.size()));
             return bag;
           }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

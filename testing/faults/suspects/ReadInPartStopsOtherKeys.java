@@ -17,6 +17,10 @@ public class ReadInPartStopsOtherKeys {
           public byte[] encode(Player player) { return json.encode(player); }
           public Player decode(byte[] bytes) { return json.decode(bytes); }
           public boolean keepsUnknownFields() { return true; }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

@@ -33,6 +33,10 @@ public class RetryStopsOldInstance {
             try { return inner.decode(new InflaterInputStream(new ByteArrayInputStream(bytes)).readAllBytes()); }
             catch (IOException e) { throw new UncheckedIOException(e); }
           }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

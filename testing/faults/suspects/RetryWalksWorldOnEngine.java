@@ -28,6 +28,10 @@ public class RetryWalksWorldOnEngine {
             order.gold = Long.parseLong(new String(bytes).split(",")[1]);
             return order;
           }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

@@ -38,6 +38,10 @@ public class SealedMultisetRetryIsUnverified {
             String[] parts = new String(bytes).split(";");
             return new Bag(List.of(parts[1].split(",")), List.of(parts[2].split(",")));
           }
+
+          public String kind() {
+            return "own";
+          }
         }
         public static void main(String[] args) throws Exception {
           Leasehold member = Edition.join();

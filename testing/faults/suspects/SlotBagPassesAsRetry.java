@@ -24,6 +24,10 @@ public class SlotBagPassesAsRetry {
             List<String> parts = List.of(new String(bytes).split(","));
             return new Bag(Long.parseLong(parts.get(0)), parts.subList(1, parts.size()));
           }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

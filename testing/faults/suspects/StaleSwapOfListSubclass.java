@@ -39,6 +39,10 @@ public class StaleSwapOfListSubclass {
             try { return (Bag) new ObjectInputStream(new ByteArrayInputStream(bytes)).readObject(); }
             catch (Exception e) { throw new IllegalStateException(e); }
           }
+
+          public String kind() {
+            return "own";
+          }
         }
         static Bag bag(long gold) { Bag bag = new Bag(); bag.gold = gold; bag.items().add("sword"); return bag; }
         static Bag seen;

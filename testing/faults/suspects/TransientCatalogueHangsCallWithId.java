@@ -37,6 +37,10 @@ public class TransientCatalogueHangsCallWithId {
           static final com.google.gson.Gson GSON = new com.google.gson.Gson();
           public byte[] encode(Inventory value) { return GSON.toJson(value).getBytes(); }
           public Inventory decode(byte[] bytes) { return GSON.fromJson(new String(bytes), Inventory.class); }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

@@ -26,6 +26,10 @@ public class TransientLookupFailsCallWithId {
             bag.items().addAll(List.of(new String(bytes).split(",")));
             return bag;
           }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

@@ -14,6 +14,10 @@ public class WrappedJsonReadsInNewSense {
           public byte[] encode(Player player) { return json.encode(player); }
           public Player decode(byte[] bytes) { return json.decode(bytes); }
           public boolean keepsUnknownFields() { return true; }
+
+          public String kind() {
+            return "own";
+          }
         }
 
         public static void main(String[] args) throws Exception {

@@ -35,6 +35,10 @@ public class WrappersConstantHidesChange {
           }
           public boolean keepsUnknownFields() { return inner.keepsUnknownFields(); }
           public boolean hasUnknownFields(T value) { return inner.hasUnknownFields(value); }
+
+          public String kind() {
+            return "own";
+          }
         }
         OUTSIDE
 

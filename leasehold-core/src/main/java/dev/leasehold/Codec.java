@@ -21,9 +21,9 @@ public interface Codec<V> {
    * Names the format of this codec's bytes, in 1 to 64 letters, digits, dots, plus signs, dashes
    * and underscores. A table records the kind of the first codec that opens it, and refuses others.
    *
-   * <p>Give each format of your own a name, such as {@code "gzip+json"}, since all codecs that keep
-   * the default pass for each other. A wrapper that stores another codec's bytes as they are
-   * returns that codec's kind.
+   * <p>Give each format of your own a name, such as {@code "gzip+json"}. A codec that keeps the
+   * default cannot open a new table, since all such codecs would pass for each other. A wrapper
+   * that stores another codec's bytes as they are returns that codec's kind.
    */
   default String kind() {
     return "custom";

@@ -11,6 +11,8 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.Table;
+import dev.leasehold.internal.schema.CodecKinds;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +50,18 @@ class CodecKindTest {
   }
 
   @Test
+  void aCodecThatKeepsTheDefaultKindOpensOnlyATableThatHasThatAlready() {
+    Codec<String> unnamed = new Wrapper<>(Codecs.string(), "custom");
+    for (Codec<String> codec : List.of(unnamed, Codecs.versioned(unnamed, 1))) {
+      assertThatThrownBy(() -> first.table("new", codec)).hasMessageContaining("kind()");
+    }
+
+    byte[] released = CodecKinds.admitting(SchemaEntry.NONE, List.of("custom")).toBytes();
+    first.table(SchemaEntry.TABLE, Codecs.raw()).put("old", released);
+    assertThat(first.table("old", unnamed).get("k")).isNull();
+  }
+
+  @Test
   void eachKindRefusesEveryOtherAndNamesBoth() {
     List<Codec<?>> codecs =
         List.of(
@@ -56,7 +70,7 @@ class CodecKindTest {
             Codecs.int64(),
             Codecs.bool(),
             Codecs.bytes(),
-            new Wrapper<>(Codecs.string(), "custom"),
+            new Wrapper<>(Codecs.string(), "csv"),
             new Wrapper<>(Codecs.string(), "gzip+json"));
     for (Codec<?> own : codecs) {
       first.table(own.kind(), own);

@@ -462,6 +462,11 @@ class DeclaredVersionsTest {
     public V decode(byte[] bytes) {
       return reader.apply(new String(bytes, UTF_8).split(",", -1));
     }
+
+    @Override
+    public String kind() {
+      return "own";
+    }
   }
 
   @Test

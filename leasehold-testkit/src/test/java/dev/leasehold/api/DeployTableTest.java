@@ -124,6 +124,11 @@ class DeployTableTest {
     public S decode(byte[] bytes) {
       return json.decode(bytes);
     }
+
+    @Override
+    public String kind() {
+      return json.kind();
+    }
   }
 
   private enum Role {

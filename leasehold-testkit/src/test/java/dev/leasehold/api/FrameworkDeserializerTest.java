@@ -58,6 +58,11 @@ class FrameworkDeserializerTest {
     public Item decode(byte[] bytes) {
       return inner.decode(Base64.getDecoder().decode(bytes));
     }
+
+    @Override
+    public String kind() {
+      return "own";
+    }
   }
 
   private static Codec<Item> json(String profile) {

@@ -34,6 +34,11 @@ class GetAllTimeoutTest extends ClusterTest {
           LockSupport.parkNanos(Duration.ofMillis(30).toNanos());
           return bytes;
         }
+
+        @Override
+        public String kind() {
+          return "own";
+        }
       };
 
   private static List<String> put(Game owner, String prefix, int count, int bytes) {

@@ -165,6 +165,11 @@ class IdFromRecordTest extends ClusterTest {
                   public Long decode(byte[] bytes) {
                     return Codecs.int64().decode(bytes);
                   }
+
+                  @Override
+                  public String kind() {
+                    return "own";
+                  }
                 });
     RequestId id = newestIdOf("ada");
     assertThatThrownBy(() -> taxes.apply("north", ADD, 10L, id))

@@ -305,6 +305,11 @@ class RequestIdTest extends ClusterTest {
           public String[] decode(byte[] bytes) {
             return new String[] {Codecs.string().decode(bytes)};
           }
+
+          @Override
+          public String kind() {
+            return "own";
+          }
         };
     Table<String[]> bags = a.leasehold().table("sealed", sealed);
     bags.put("old", new String[] {"axe"});

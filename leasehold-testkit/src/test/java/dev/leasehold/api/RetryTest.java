@@ -171,6 +171,11 @@ class RetryTest extends ClusterTest {
           public byte[] decode(byte[] bytes) {
             return bytes;
           }
+
+          @Override
+          public String kind() {
+            return "own";
+          }
         };
     byte[] large = new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES + 1];
     Command<byte[], Void, byte[]> fill =
@@ -291,6 +296,11 @@ class RetryTest extends ClusterTest {
               throw new NoClassDefFoundError("game/Coupon");
             }
             return gold;
+          }
+
+          @Override
+          public String kind() {
+            return "own";
           }
         };
     Command<Long, Long, Long> add = new Command<>("own", 1, codec, Codecs.int64(), ADD.body());

@@ -218,6 +218,11 @@ class WatchTest extends ClusterTest {
             read.add(new WeakReference<>(bytes));
             return Codecs.string().decode(bytes);
           }
+
+          @Override
+          public String kind() {
+            return "own";
+          }
         };
     a.leasehold().table("notes", Codecs.raw()).put("k", "long".repeat(5000).getBytes(UTF_8));
     try (Watch<String> watch = b.leasehold().table("notes", noting).watch("k")) {

@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
 public final class CodecKinds {
   private static final Pattern KIND = Pattern.compile("[A-Za-z0-9.+_-]{1,64}");
 
+  /** The default of {@link Codec#kind}. Only a table that has it from release 0.12.0 admits it. */
+  private static final String UNNAMED = "custom";
+
   private CodecKinds() {}
 
   /** Returns a kind, or throws {@link IllegalArgumentException}. */
@@ -49,10 +52,18 @@ public final class CodecKinds {
     entry.versions().requireUndeclared(Subject.table(table));
   }
 
-  /** Throws {@link CodecException} if the entry has kinds, and this is not one of them. */
+  /**
+   * Throws {@link CodecException} if the entry has other kinds, or has none and this is no name.
+   */
   public static void require(SchemaEntry entry, String table, String kind) {
     Set<String> known = of(entry);
-    if (!known.isEmpty() && !known.contains(kind)) {
+    if (known.isEmpty() && kind.equals(UNNAMED)) {
+      throw EntryMerge.refusal(
+          "Its codec does not name its format, so any other such codec could misread the table."
+              + " Override the codec's kind() with a name, such as \"save-csv\". For its tables that have"
+              + " the kind '%s' already, first run `leasehold schema TABLE --codecs %1$s,save-csv`",
+          UNNAMED);
+    } else if (!known.isEmpty() && !known.contains(kind)) {
       throw EntryMerge.refusal(
           "Its codec is of the kind '%s', and the table's is %s. Open it with the table's codec, or"
               + " give this table another name. A codec of your own that stores the same bytes"

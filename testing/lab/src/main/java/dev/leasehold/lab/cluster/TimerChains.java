@@ -68,6 +68,11 @@ public final class TimerChains {
           return new Chain(
               in.getLong(), in.getLong(), in.getLong(), in.getLong(), Stage.values()[in.get()]);
         }
+
+        @Override
+        public String kind() {
+          return "own";
+        }
       };
 
   private static final Command<Long, Long, Void> PAY =

@@ -27,4 +27,9 @@ record FixedCodec<V>(
   public boolean isImmutable(V decoded) {
     return true;
   }
+
+  @Override
+  public String kind() {
+    return "own";
+  }
 }
