@@ -18,6 +18,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.wire.Level;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,8 +149,10 @@ public final class RepairCheck {
     return builds == null || values.isEmpty() ? Optional.empty() : builds.rewrite(values);
   }
 
+  /** A member of 0.12.0 does not answer for a codec of the service's own. */
   private boolean needsClasses() {
-    return !table.startsWith("leasehold.")
+    return gates.get().entrance.keys().clusterLevel.has(Level.V0_13)
+        && !table.startsWith("leasehold.")
         && kinds().stream().anyMatch(kind -> PlainCodecs.ofKind(kind).isEmpty());
   }
 

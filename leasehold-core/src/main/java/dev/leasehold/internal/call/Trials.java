@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.FieldSurvey;
 import dev.leasehold.internal.key.OwnedTable;
@@ -153,12 +154,16 @@ public final class Trials {
   private static Conversion rewritten(Codec<?> codec, @Nullable VersionUse use, byte[] value) {
     Conversion made;
     try {
-      if ((use == null ? codec : use.codec.plain) instanceof Schema) {
+      Codec<?> plain = use == null ? codec : use.codec.plain;
+      if (plain instanceof Schema) {
         byte[] written = OutsideValues.asWritten(codec, value);
         made =
             use == null
                 ? new Conversion(written, "")
                 : use.convert(written, null, VersionMark.versionOfAny(value));
+        if (plain instanceof JsonCodec && made.bytes() != null && made.problem().isEmpty()) {
+          made = GivenJson.orWritten(value, made.bytes());
+        }
       } else {
         // An application's own codec may read only a part, and not say so.
         var unused = OutsideValues.readWhole(codec, value);

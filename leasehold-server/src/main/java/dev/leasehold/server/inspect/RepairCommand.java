@@ -204,8 +204,9 @@ public abstract class RepairCommand extends MemberCommand {
     }
 
     private byte[] asWritten(RepairCheck check, byte[] given) {
+      boolean isText = text != null || (file != null && Payload.asText(given) != null);
       Spelling spelling =
-          text != null ? Spelling.TEXT : number != null ? Spelling.NUMBER : Spelling.BYTES;
+          isText ? Spelling.TEXT : number != null ? Spelling.NUMBER : Spelling.BYTES;
       Conversion written = check.asWritten(List.of(given), force).get(0);
       String problem =
           force || spelling.suits(check.kinds()) ? written.problem() : spelling.misfit();

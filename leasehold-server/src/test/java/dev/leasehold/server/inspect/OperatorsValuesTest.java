@@ -8,6 +8,7 @@ import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.RequestId;
+import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
@@ -99,6 +100,7 @@ class OperatorsValuesTest {
     assertThat(cluster.run("import", "gold", both).err()).contains("Line 1", "holds numbers");
     assertThat(cluster.run("import", "names", both).err()).contains("Line 2", "holds texts");
     assertThat(cluster.run("put", "gold/ada", "Lovelace").status()).isOne();
+    assertThat(cluster.run("put", "gold/ada", "--file", file("1000000")).status()).isOne();
     assertThat(cluster.run("put", "names/bo", "--int64", "7").status()).isOne();
 
     assertThat(List.of(gold.get("ada"), gold.get("bo"))).containsExactly(100L, 7L);
@@ -163,6 +165,26 @@ class OperatorsValuesTest {
     assertThat(cluster.run("put", "words/ada", "sword").status()).isOne();
     assertThat(cluster.run("put", "words/ada", "sword shield").status()).isZero();
     assertThat(stored("words/ada")).isEqualTo("sword shield");
+  }
+
+  record Named(long gold, String nick, Instant joined) {}
+
+  @Retired("nick")
+  record Nameless(long gold, Instant joined) {}
+
+  @Test
+  void aBuildThatHasRetiredAFieldDoesNotDropItForTheOthers() {
+    try (Leasehold first = member()) {
+      first.table("named", Codecs.json(Named.class));
+    }
+    game.table("named", Codecs.json(Nameless.class));
+    String given = "{\"gold\":7,\"nick\":\"Ada\",\"joined\":\"2027-06-01T09:00:00Z\"}";
+
+    assertThat(cluster.run("put", "named/ada", given).status()).isZero();
+    assertThat(cluster.run("put", "named/ada", given.replace("Z", "+01:00")).err())
+        .contains("$.nick");
+
+    assertThat(stored("named/ada")).isEqualTo(given);
   }
 
   /** Its constructor runs when a member checks an operator's value. */
