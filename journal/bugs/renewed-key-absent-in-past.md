@@ -6,9 +6,11 @@
 
 **Cause.** A record was dated when its write had ended, which was after the old value's expiry. A command that ran at the owner had the same gap.
 
-**Fix.** If the old value's time ran out while the write was under way, the record has that very moment. That is true whether or not the function saw the value. The owner knows when a procedure arrived, and a lambda's result says whether it found its value alive.
+**Fix.** If the old value's time ran out while the write's function ran, that key's record has that very moment. The owner knows when a procedure began, and a lambda's result says whether it found its value alive.
 Going by the start of the key's reservation would have needed no new bit, but a later reservation replaces that time.
 
-**Test.** `PastExpiryTest.aKeyThatWasRenewedInItsLastMomentWasNeverAbsent`.
+The first fix counted from the call's arrival, and gave all keys of a transaction that time. A model-run test of it, `TransactionIsDatedBeforeEarlierWrite`, showed a purse's records going backwards: the purse had been written while the transaction waited for a loan. Now only the key whose value expired is dated so, and only from the start of the function.
+
+**Test.** `PastExpiryTest`.
 
 **Cost.** One more reading of the clock for a lambda on a value that expires. The bit is sent from the cluster's level 0.13 on.

@@ -149,7 +149,7 @@ public interface History<V> {
 
     /**
      * Returns when it ran, by its owner's clock as checked against the coordinator's. If the value
-     * before it expired while it was under way, this is that moment.
+     * before it expired while its function ran, this is that moment.
      */
     Instant time();
 

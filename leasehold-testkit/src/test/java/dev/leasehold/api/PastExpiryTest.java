@@ -7,6 +7,7 @@ import dev.leasehold.Command;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
+import dev.leasehold.Transfer;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
@@ -96,6 +97,31 @@ class PastExpiryTest {
 
     assertThat(history.at("ada", ends.minusMillis(1)).value()).isEqualTo(100);
     assertThat(history.at("ada", ends.plusMillis(1)).value()).isEqualTo(101);
+  }
+
+  @Test
+  void anOfferThatEndsDuringATransactionDoesNotDateItsOtherKeysRecord() {
+    Transfer<Long, Long, Long, Long> buy =
+        new Transfer<>(
+            "buy",
+            1,
+            Codecs.int64(),
+            Codecs.int64(),
+            (purse, offer, untilMillis) -> {
+              purse.set(slowlyRenewed(offer.get(), untilMillis));
+              return purse.get();
+            });
+    Leasehold shop = cluster.member(builder -> builder.register(buy));
+    Table<Long> keys = sessions(shop);
+    Instant ends;
+    do {
+      keys.put("purse", 5L);
+      ends = putFor(Duration.ofMillis(500));
+    } while (shop.withTimeout(Duration.ofSeconds(30))
+            .transact(buy, keys.key("purse"), keys.key("ada"), ends.toEpochMilli() + 50)
+        != 101);
+
+    assertThat(history.at("purse", ends.plusMillis(10)).value()).isEqualTo(5);
   }
 
   @Test

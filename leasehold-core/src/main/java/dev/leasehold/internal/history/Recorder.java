@@ -64,20 +64,20 @@ public final class Recorder {
   }
 
   /**
-   * Returns the time of a write's records, given the expiry of a value that it ran on. That is now,
-   * unless the value's time has run out while the write was under way. The write may then have seen
-   * the value, and a later time would show the key as absent in between.
+   * Returns the time of a key's record, given the expiry of the value before it. That is now,
+   * unless the value's time has run out since the write's function began. That has then seen the
+   * value, and a later time would show the key as absent in between.
    *
    * @param foundAlive whether its function, in another process, is known to have seen the value
    */
-  public long timeOf(long expiresMillis, long arrivedNanos, boolean foundAlive) {
+  public long timeOf(long expiresMillis, long beganNanos, boolean foundAlive) {
     Clock clock = context.env.clock();
     long nowMillis = clock.historyMillis();
     if (expiresMillis >= nowMillis) {
       return nowMillis;
     }
-    long hereMillis = (clock.nanos() - arrivedNanos) / Timing.MILLISECOND_NANOS + 1;
-    return foundAlive || expiresMillis >= clock.expiryMillis() - hereMillis
+    long ranMillis = (clock.nanos() - beganNanos) / Timing.MILLISECOND_NANOS + 1;
+    return foundAlive || expiresMillis >= clock.expiryMillis() - ranMillis
         ? expiresMillis
         : nowMillis;
   }

@@ -57,6 +57,9 @@ public final class Job extends Timer {
   /** How long its function has run. */
   public long ranNanos;
 
+  /** When its function last began, or when it came if that has not. */
+  public long beganNanos;
+
   // What it waits for.
 
   private Stage stage = Stage.ACTIVE;
@@ -122,6 +125,7 @@ public final class Job extends Timer {
     forward = call.forward;
     expiresNanos = call.expiresNanos;
     arrivedNanos = call.nanos;
+    beganNanos = call.nanos;
     backlogNanos = call.backlogNanos;
     watch = new Stopwatch(Phase.OWNER_BUSY, call.reachedNanos);
     if (call.heldNanos != 0) {
@@ -309,7 +313,8 @@ public final class Job extends Timer {
   /** The same for a run from before it was a job. */
   void ran(Arrival.Ran ran) {
     ranAside(ran.inputs(), ran.effect());
-    ranNanos = ran.endedNanos() - ran.beganNanos();
+    beganNanos = ran.beganNanos();
+    ranNanos = ran.endedNanos() - beganNanos;
     watch.enter(Phase.FUNCTION, ran.beganNanos());
   }
 

@@ -40,10 +40,10 @@ final class Effects {
   /**
    * Returns about how many bytes it has added to the commit, besides the values.
    *
+   * @param beganNanos when its function began here, or now if none ran here
    * @param filed the stamp under which its receipt is kept; null if it leaves none
    */
-  long apply(
-      Forward call, long arrivedNanos, List<Draft> drafts, Effect ran, @Nullable Stamp filed) {
+  long apply(Forward call, long beganNanos, List<Draft> drafts, Effect ran, @Nullable Stamp filed) {
     Ask.Write write = (Ask.Write) call.ask();
     Effect effect = TimerEnds.keepingRefused(call.key(), write, ran);
     Stamp stamp = write.stamp();
@@ -56,7 +56,7 @@ final class Effects {
       }
     }
     Receipt receipt = stamp.receipt(effect.outcome(), Receipts.keptResult(write, effect.result()));
-    long historyBytes = addToHistory(write, arrivedNanos, drafts, effect, receipt);
+    long historyBytes = addToHistory(write, beganNanos, drafts, effect, receipt);
     if (ran.outcome() == Receipt.Outcome.REFUSED && !ran.intents().isEmpty()) {
       // It changes a timer alone. The value stays, but the request takes effect.
       receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
@@ -81,17 +81,15 @@ final class Effects {
 
   /** Records a write whose values the drafts do not have yet, and returns the records' size. */
   private long addToHistory(
-      Ask.Write write, long arrivedNanos, List<Draft> drafts, Effect effect, Receipt receipt) {
+      Ask.Write write, long beganNanos, List<Draft> drafts, Effect effect, Receipt receipt) {
     long bytes = 0;
     List<OpenRecords> all = null;
-    long timeMillis = 0;
+    boolean foundAlive = write instanceof Ask.Swap swap && swap.foundAlive();
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (recorder.wants(draft.records)) {
-        if (all == null) {
-          all = drafts.stream().map(each -> each.records).toList();
-          timeMillis = timeOf(write, arrivedNanos, drafts);
-        }
+        all = all != null ? all : drafts.stream().map(each -> each.records).toList();
+        long timeMillis = recorder.timeOf(draft.value.expiresMillis(), beganNanos, foundAlive);
         bytes +=
             recorder.record(
                 draft.records,
@@ -112,16 +110,5 @@ final class Effects {
       }
     }
     return bytes;
-  }
-
-  /** All keys of a transaction get one time. */
-  private long timeOf(Ask.Write write, long arrivedNanos, List<Draft> drafts) {
-    boolean foundAlive = write instanceof Ask.Swap swap && swap.foundAlive();
-    long millis = Long.MAX_VALUE;
-    for (int i = 0; i < drafts.size(); i++) {
-      long expiresMillis = drafts.get(i).value.expiresMillis();
-      millis = Math.min(millis, recorder.timeOf(expiresMillis, arrivedNanos, foundAlive));
-    }
-    return millis;
   }
 }

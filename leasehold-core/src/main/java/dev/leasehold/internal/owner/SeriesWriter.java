@@ -225,7 +225,7 @@ final class SeriesWriter {
 
     accounts.count(call, lead.entry);
     inspector.ran(lead.key, ranNanos);
-    long addedBytes = effects.apply(call.forward, call.nanos, drafts, effect, run.stamp());
+    long addedBytes = effects.apply(call.forward, beganNanos, drafts, effect, run.stamp());
     for (int i = 0; i < states.size(); i++) {
       states.get(i).overwritten();
     }

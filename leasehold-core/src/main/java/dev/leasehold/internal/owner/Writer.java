@@ -187,6 +187,7 @@ final class Writer {
     }
     Effect effect = job.effectOn(values);
     if (effect == null) {
+      job.beganNanos = context.recentNanos();
       Procedures.Bound procedure = procedures.bindAgain(run);
       List<Codec<?>> codecs = procedure.codecs;
       Logic logic = procedure.logic(run, context.isSelf(job.from));
@@ -380,7 +381,8 @@ final class Writer {
         !job.leavesReceipt()
             ? null
             : stamp.isFromRecord() ? repeats.makeRoom(job, stamp, drafts) : stamp;
-    long addedBytes = effects.apply(job.forward, job.arrivedNanos, drafts, effect, filed);
+    long beganNanos = job.ask() instanceof Ask.Run ? job.beganNanos : context.recentNanos();
+    long addedBytes = effects.apply(job.forward, beganNanos, drafts, effect, filed);
     if (state != null) {
       state.overwritten();
     }
