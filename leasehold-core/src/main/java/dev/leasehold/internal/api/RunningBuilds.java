@@ -62,7 +62,7 @@ final class RunningBuilds {
       if (open.isEmpty()) {
         break;
       }
-      List<Conversion> found = ask(member, open.stream().map(values::get).toList()).get(member);
+      List<Conversion> found = askForAll(member, open.stream().map(values::get).toList());
       if (found == null) {
         members.remove(member);
         continue;
@@ -75,6 +75,19 @@ final class RunningBuilds {
       open = open.stream().filter(at -> !best.get(at).problem().isEmpty()).toList();
     }
     return members.isEmpty() ? Optional.empty() : Optional.of(best);
+  }
+
+  /** Returns null if the member falls silent. */
+  private @Nullable List<Conversion> askForAll(Address member, List<byte[]> values) {
+    List<Conversion> all = new ArrayList<>();
+    while (all.size() < values.size()) {
+      List<Conversion> more = ask(member, values.subList(all.size(), values.size())).get(member);
+      if (more == null || more.isEmpty()) {
+        return null;
+      }
+      all.addAll(more);
+    }
+    return all;
   }
 
   private Conversion described(Address member, Conversion made) {
@@ -92,7 +105,7 @@ final class RunningBuilds {
         .given()
         .forEach(
             (from, answer) -> {
-              if (answer instanceof Rewritten all && all.values().size() == values.size()) {
+              if (answer instanceof Rewritten all && all.values().size() <= values.size()) {
                 answers.put(from, all.values());
               } else if (answer instanceof Tried tried
                   && tried.hasClasses()

@@ -3,6 +3,7 @@ package dev.leasehold.internal.call;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.Schema;
@@ -22,6 +23,7 @@ import dev.leasehold.internal.peer.TrialMessage.Rewritten;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.peer.TrialMessage.UsageIs;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.schema.PayloadType;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.VersionEntries;
@@ -32,6 +34,8 @@ import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Usage;
 import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.wire.Level;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 /** Passes answers to this member's {@link TrialCall}s, and answers those of others. */
 public final class Trials {
   private static final int MOST_CHARACTERS = 300;
+
+  /** A slow codec answers for some of the values, so that its member is not taken for gone. */
+  private static final long MOST_NANOS = Timing.SECOND_NANOS;
 
   final Map<Long, TrialCall> open = new HashMap<>();
   private final Router router;
@@ -80,12 +87,22 @@ public final class Trials {
       return;
     }
     VersionUse use = table.versions;
+    Env env = router.context.env;
+    // A command of 0.12.0 takes only a whole answer.
+    long mostNanos = env.level(asker).has(Level.V0_13) ? MOST_NANOS : Long.MAX_VALUE;
     answerAside(
         asker,
-        () ->
-            new Rewritten(
-                question.number(),
-                question.values().stream().map(value -> rewritten(codec, use, value)).toList()));
+        () -> {
+          long beganNanos = env.clock().nanos();
+          List<Conversion> made = new ArrayList<>();
+          for (byte[] value : question.values()) {
+            made.add(rewritten(codec, use, value));
+            if (env.clock().nanos() - beganNanos > mostNanos) {
+              break;
+            }
+          }
+          return new Rewritten(question.number(), made);
+        });
   }
 
   private void answer(Address asker, AskIndex question) {

@@ -23,7 +23,8 @@ public sealed interface TrialMessage extends Message {
 
   /**
    * Answers {@link TryToRead} with each value as its class writes it, in the version that it came
-   * in. One that can be read but not written comes back as it was, with that problem.
+   * in. One that can be read but not written comes back as it was, with that problem. It may end
+   * early, after one value at least.
    */
   @Tag(490)
   record Rewritten(long number, List<Conversion> values) implements TrialMessage {

@@ -21,7 +21,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -165,6 +168,28 @@ class OperatorsValuesTest {
     assertThat(cluster.run("put", "words/ada", "sword").status()).isOne();
     assertThat(cluster.run("put", "words/ada", "sword shield").status()).isZero();
     assertThat(stored("words/ada")).isEqualTo("sword shield");
+  }
+
+  record Slow(long gold) {
+    static final AtomicBoolean IS_SLOW = new AtomicBoolean();
+
+    Slow {
+      LockSupport.parkNanos(IS_SLOW.get() && gold > 0 ? 100_000_000 : 0);
+    }
+  }
+
+  @Test
+  void aMemberWhoseClassIsSlowIsNotTakenForGone() throws IOException {
+    Table<Slow> slow = game.table("slow", Codecs.json(Slow.class));
+    String in =
+        file(
+            IntStream.rangeClosed(1, 60)
+                .mapToObj(i -> "{\"key\":\"" + i + "\",\"value\":{\"gold\":" + i + "}}")
+                .toArray(String[]::new));
+    Slow.IS_SLOW.set(true);
+
+    assertThat(cluster.run("import", "slow", in).status()).isZero();
+    assertThat(slow.get("60").gold()).isEqualTo(60);
   }
 
   record Named(long gold, String nick, Instant joined) {}
