@@ -13,6 +13,10 @@ import java.util.*;
  */
 public class SlowCodecStopsImport {
   static final class Sealed implements Codec<String> {
+    public String kind() {
+      return "slow";
+    }
+
     public byte[] encode(String value) {
       Rig.sleep(Site.control ? 0 : 3);
       return value.getBytes(StandardCharsets.UTF_8);

@@ -377,8 +377,15 @@ class NodeTest {
     Station a = start(server().onFailure(failures::add));
     Station b = start(server());
 
-    a.send(b.address(), new Note(1), new Message() {});
-    assertThat(next(failures)).isInstanceOf(RuntimeException.class);
+    Message unwritable =
+        new Message() {
+          @Override
+          public int tag() {
+            throw new IllegalStateException("It has no tag");
+          }
+        };
+    a.send(b.address(), new Note(1), unwritable);
+    assertThat(next(failures)).hasMessage("It has no tag");
     a.send(b.address(), new Note(3));
 
     assertThat(List.of(b.nextNumber(), b.nextNumber())).containsExactly(1L, 3L);

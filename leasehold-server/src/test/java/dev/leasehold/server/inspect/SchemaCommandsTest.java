@@ -583,7 +583,9 @@ class SchemaCommandsTest {
     try (Leasehold first = member()) {
       first.table("unattended", Codecs.json(Solvent.class));
     }
-    assertThat(cluster.run("put", "unattended/ada", "{\"gold\":-1}").status()).isOne();
+    Outcome put = cluster.run("put", "unattended/ada", "{\"gold\":-1}");
+    assertThat(put.status()).isOne();
+    assertThat(put.err()).contains("no member that has opened it");
   }
 
   @Retired("fame")
