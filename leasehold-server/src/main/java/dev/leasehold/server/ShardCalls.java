@@ -39,6 +39,7 @@ import java.util.function.Predicate;
 /** A command's blocking calls to the shards' leaders. */
 final class ShardCalls implements Backups.Shards, AutoCloseable {
   private static final long PATIENCE_SECONDS = 60;
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The lease group's place among the shards' numbers. */
@@ -68,6 +69,11 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
   Backups backups() {
     return new Backups(
         cluster.clusterId(), cluster.layout().shardMap(), this, Clock.SYSTEM, new SecureRandom());
+  }
+
+  @Override
+  public void letCatchUp() {
+    LockSupport.parkNanos(CATCH_UP_NANOS);
   }
 
   @Override

@@ -29,7 +29,11 @@ final class Snapshots {
   static final long LONGEST_STRETCH_NANOS = Duration.ofHours(8).toNanos();
 
   private final long leastLogBytes;
-  private volatile long dueBytes;
+  private volatile long snapshotBytes;
+
+  /** The random part of a stretch, which keeps replicas from taking their snapshots together. */
+  private volatile double spread;
+
   private long copiedUntilNanos = Long.MIN_VALUE;
   private long offeredUntilNanos = Long.MIN_VALUE;
   private long earlyNanos = Long.MIN_VALUE;
@@ -85,7 +89,7 @@ final class Snapshots {
     if (asked != Kind.NONE) {
       return false;
     }
-    if (bytesSinceRegular >= (nowNanos < copiedUntilNanos ? 8 * dueBytes : dueBytes)) {
+    if (bytesSinceRegular >= stretchBytes(incremental, nowNanos)) {
       asked = Kind.REGULAR;
     } else if (incremental
         && nowNanos >= offeredUntilNanos
@@ -128,10 +132,21 @@ final class Snapshots {
     asked = Kind.NONE;
   }
 
-  /** A large state is written less often. The random part keeps replicas from doing so together. */
-  private void planNext(long snapshotBytes) {
-    long bytes = Math.max(leastLogBytes, snapshotBytes / 4);
-    dueBytes = bytes + ThreadLocalRandom.current().nextLong(bytes / 2);
+  /**
+   * A large state is written less often. If only its changes are, a longer log still spares a
+   * follower a copy, but the log must stay a small part of the disk.
+   */
+  private long stretchBytes(boolean incremental, long nowNanos) {
+    long bytes =
+        nowNanos < copiedUntilNanos
+            ? Math.max(8 * leastLogBytes, 2 * snapshotBytes)
+            : Math.max(leastLogBytes, snapshotBytes / (incremental ? 32 : 4));
+    return (long) (bytes * (1 + spread));
+  }
+
+  void planNext(long lastSnapshotBytes) {
+    snapshotBytes = lastSnapshotBytes;
+    spread = ThreadLocalRandom.current().nextDouble(0.5);
   }
 
   private void planAfter(Path root) throws IOException {

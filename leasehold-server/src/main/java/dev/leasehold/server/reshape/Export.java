@@ -54,7 +54,14 @@ final class Export {
   /** How long transactions get to end by themselves after the seal, and then to be aborted. */
   private static final long GRACE_NANOS = 30 * Timing.MILLISECOND_NANOS;
 
-  private static final long LONGEST_SEAL_NANOS = 120 * Timing.MILLISECOND_NANOS;
+  /**
+   * When the first seal is given up. Slow commits need longer, so each further one gets twice the
+   * time, and comes twice as late.
+   */
+  private static final long FIRST_SEAL_NANOS = 120 * Timing.MILLISECOND_NANOS;
+
+  private static final int MOST_SEAL_DOUBLINGS = 4;
+
   private static final long RETRY_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
   private enum State {
@@ -105,6 +112,7 @@ final class Export {
   private long copied;
   private long restBytes = FIRST_REST_BYTES;
   private long sealedNanos;
+  private int sealDoublings;
   private long resumeNanos;
 
   Export(
@@ -301,9 +309,13 @@ final class Export {
         return Long.MAX_VALUE;
       }
     }
-    if (now - sealedNanos >= LONGEST_SEAL_NANOS || !cargo.isUnsettled(moving)) {
+    long endNanos = sealedNanos + (FIRST_SEAL_NANOS << sealDoublings);
+    if (now >= endNanos || !cargo.isUnsettled(moving)) {
       state = State.COPYING;
-      resumeNanos = now + RETRY_NANOS;
+      resumeNanos = now + (RETRY_NANOS << sealDoublings);
+      if (now >= endNanos) {
+        allowLongerSeal();
+      }
       log(new Unseal(session), () -> {});
       return Long.MAX_VALUE;
     }
@@ -311,7 +323,18 @@ final class Export {
       return sealedNanos + GRACE_NANOS;
     }
     leader.settle(moving);
-    return sealedNanos + LONGEST_SEAL_NANOS;
+    return endNanos;
+  }
+
+  private void allowLongerSeal() {
+    if (sealDoublings < MOST_SEAL_DOUBLINGS) {
+      sealDoublings++;
+    } else {
+      LOG.warn(
+          "Group {} cannot hand its keys to group {}, since transactions on them do not end. Another shard may be down",
+          move.from(),
+          move.to());
+    }
   }
 
   private void send(Reshaping order) {

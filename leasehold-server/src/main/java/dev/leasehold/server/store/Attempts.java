@@ -62,6 +62,9 @@ final class Attempts {
   private long openBytes;
   private long reign;
 
+  /** How many committed attempts some other shard has yet to finish. */
+  private int announcing;
+
   /** Starts at random, since a home that has lost its log repeats the reigns of old attempts. */
   private long lastNumber;
 
@@ -103,8 +106,8 @@ final class Attempts {
 
   /** Whether every attempt that has its home here is aborted, or finished on all its shards. */
   boolean isSettled() {
-    // A staged attempt of an earlier leader is open only once the reign has begun.
-    return open.isEmpty() && state.summary.staged.isEmpty() && state.summary.decided.isEmpty();
+    // The attempts of earlier leaders are counted only once the reign has begun.
+    return reign != 0 && open.isEmpty() && announcing == 0;
   }
 
   void begin(Caller caller, Commit commit) {
@@ -267,6 +270,7 @@ final class Attempts {
 
   private void announce(Attempt attempt, List<Integer> others) {
     Set<Integer> unfinished = new HashSet<>(others);
+    announcing++;
     for (Integer shard : others) {
       shards
           .peer(shard)
@@ -275,6 +279,7 @@ final class Attempts {
               answer -> {
                 unfinished.remove(shard);
                 if (unfinished.isEmpty()) {
+                  announcing--;
                   proposals.propose(new Forget(attempt));
                 }
               });

@@ -51,6 +51,9 @@ final class BackupCut {
     List<Integer> held = firstGuess();
     String problem = "";
     for (int tries = 0; tries < TRIES; tries++) {
+      if (tries > 0) {
+        shards.letCatchUp();
+      }
       if (!hold(held, new Hold(ids.getAsLong()))) {
         problem =
             "The shards could not all be paused at one moment. Try again when none is changing leader or overloaded, and no other backup is starting";

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.store.BackupMessages.Cut;
@@ -12,6 +13,7 @@ import dev.leasehold.server.store.BackupMessages.Keep;
 import dev.leasehold.server.store.BackupMessages.Reading;
 import dev.leasehold.server.store.BackupMessages.Release;
 import dev.leasehold.server.store.Steps.Tick;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's part in a backup. Every shard is held, then every shard is cut, then every shard is
@@ -21,6 +23,9 @@ import dev.leasehold.server.store.Steps.Tick;
 final class BackupSource {
   /** The longest that commits are refused, if the backup command dies or is slow. */
   private static final long HOLD_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  /** Commits may be slow, so a hold lasts twice as long if one has run out within this time. */
+  private static final long RETRY_NANOS = 30 * Timing.SECOND_NANOS;
 
   final BackupRelay relay;
 
@@ -32,6 +37,12 @@ final class BackupSource {
   private long ticket;
   private long heldUntilNanos;
   private boolean released;
+
+  /** Whether all that was proposed before the hold has been applied. */
+  private boolean drained;
+
+  /** The command, while it waits for the commits that were under way. */
+  private @Nullable Caller waiting;
 
   BackupSource(
       ShardState state, Proposals proposals, Attempts attempts, Env env, ReplicatedLog<?> log) {
@@ -64,18 +75,24 @@ final class BackupSource {
 
   private void hold(Caller caller, long asked) {
     if (asked != backup) {
+      long now = env.clock().nanos();
+      boolean ranOut =
+          heldUntilNanos != 0 && now >= heldUntilNanos && now - heldUntilNanos < RETRY_NANOS;
       backup = asked;
       ticket = env.random().nextLong() | 1;
-      heldUntilNanos = env.clock().nanos() + HOLD_NANOS;
+      heldUntilNanos = now + (ranOut ? 2 : 1) * HOLD_NANOS;
       released = false;
+      drained = false;
+      proposals.propose(Tick.BARRIER, outcome -> drained |= backup == asked);
     }
-    if (!holdsCommits()) {
-      caller.verdict(false);
-    } else if (attempts.isSettled()) {
-      Held held = new Held(ticket);
-      proposals.propose(Tick.BARRIER, outcome -> caller.reply(held));
-    } else {
-      caller.busy();
+    waiting = caller;
+  }
+
+  /** Answers a hold as soon as it can, since the shard's commits wait meanwhile. */
+  void endTurn() {
+    if (waiting != null && (!holdsCommits() || (drained && attempts.isSettled()))) {
+      waiting.reply(holdsCommits() ? new Held(ticket) : new Verdict(false));
+      waiting = null;
     }
   }
 

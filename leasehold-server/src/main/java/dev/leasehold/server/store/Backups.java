@@ -129,6 +129,9 @@ public final class Backups {
       return Optional.empty();
     }
 
+    /** Waits until the calls that a hold has put off have been served. */
+    default void letCatchUp() {}
+
     /** Calls each of these shards with the request that is made for it. */
     default Map<Integer, Message> callEach(Collection<Integer> which, IntFunction<Message> request)
         throws IOException {

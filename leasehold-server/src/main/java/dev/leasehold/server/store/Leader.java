@@ -447,6 +447,7 @@ final class Leader implements Leadership {
     boolean moreQueries = queries.endTurn(now);
     rowReads.endTurn();
     scans.endTurn();
+    backups.endTurn();
     kinds.endTurn();
     proposals.endTurn();
 

@@ -52,6 +52,18 @@ class SnapshotsTest {
   }
 
   @Test
+  void aLargeShardsLogIsASmallPartOfItUnlessAFollowerNeedsThat() {
+    snapshots.planNext(1000 * LEAST);
+    snapshots.beingCopied(0);
+    assertThat(snapshots.isDueAfter(1000 * LEAST, true, false, 0)).isFalse();
+
+    Snapshots other = new Snapshots(LEAST, 0);
+    other.planNext(1000 * LEAST);
+    assertThat(other.isDueAfter(50 * LEAST, true, false, 0)).isTrue();
+    assertThat(other.begin(0)).isEqualTo(Snapshots.Kind.REGULAR);
+  }
+
+  @Test
   void smallEntriesThatWereSlowToApplyAreWorthAnEarlyOne() {
     snapshots.took(SECOND);
     assertThat(snapshots.isDueAfter(1, true, false, 0)).isFalse();

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Log files that are ready for use. Their blocks have been written before, so a sync of new entries
- * changes none of the file system's own records. Files are reused and never renamed or deleted; the
- * folder stays at its largest size. A use leaves the rest of a file as it was, so each file is
- * filled with zeros again from time to time. Used by the log's writing thread alone.
+ * changes none of the file system's own records. Files are reused and never renamed. A use leaves
+ * the rest of a file as it was, so each file is filled with zeros again from time to time. Used by
+ * the log's writing thread alone.
  */
 final class SpareFiles {
   static final String SUFFIX = ".log";
@@ -32,6 +32,9 @@ final class SpareFiles {
 
   /** A file is wiped once it is free and may hold entries of this age. */
   static final long LONGEST_UNWIPED_NANOS = Duration.ofHours(2).toNanos();
+
+  /** Beside so many, a stale file is deleted. To make a new one later costs what a wipe does. */
+  static final int ENOUGH_READY = 64;
 
   private final Path folder;
   private final int fileBytes;
@@ -83,9 +86,12 @@ final class SpareFiles {
     return !ready.isEmpty() || (filling != null && filling.isDone());
   }
 
-  /** Starts to wipe the next stale file, unless one is being filled. */
+  /** Deletes the next stale file or starts to wipe it, unless one is being filled. */
   void wipeNext() throws IOException {
-    if (!stale.isEmpty() && (filling == null || filling.isDone())) {
+    if (!stale.isEmpty() && ready.size() >= ENOUGH_READY) {
+      usedNanos.remove(stale.element());
+      Files.delete(stale.remove());
+    } else if (!stale.isEmpty() && (filling == null || filling.isDone())) {
       awaitFilled();
       startFilling(stale.remove());
     }

@@ -344,6 +344,24 @@ class FileLogTest {
     assertThat(onDisk(burst)).isZero();
   }
 
+  @Test
+  void aLogThatWasOnceLongGivesItsRoomBack() throws IOException {
+    while (files().size() < 3 * SpareFiles.ENOUGH_READY) {
+      appendBatch(5, 1, 300);
+    }
+
+    for (int i = 0; i < 600; i++) {
+      log.truncatePrefix(log.getLastLogIndex() + 1);
+      nowNanos += FileLog.LONGEST_SEGMENT_NANOS / 60;
+      appendBatch(1, 1, 1);
+    }
+
+    assertThat(files()).hasSizeLessThan(SpareFiles.ENOUGH_READY + 10);
+    reopen();
+    assertThat(log.getEntry(log.getLastLogIndex())).isEqualTo(written.get(written.size() - 1));
+    assertThat(failures).isEmpty();
+  }
+
   private long onDisk(List<LogEntry> entries) throws IOException {
     StringBuilder all = new StringBuilder();
     for (Path file : files()) {
