@@ -8,4 +8,4 @@
 
 **Tests.** `FamiliesTest`.
 
-**Cost.** A snapshot of hard links after each batch of merges. Merges wait while a follower copies the old snapshot. One period that is over a quarter of all history, as after a launch day, still needs its own size.
+**Cost.** A snapshot of hard links after each batch of merges. Merges wait while a follower copies the old snapshot. 

@@ -330,6 +330,21 @@ final class Database implements AutoCloseable {
     return families.bytesIn(range);
   }
 
+  /** Returns the prefixes of the periods whose own files are larger than this. */
+  List<byte[]> periodsOver(long bytes) {
+    try (Pin held = families.hold()) {
+      List<byte[]> large = new ArrayList<>();
+      for (Family family : held.map.all()) {
+        if (rocks.getLongProperty(family.handle(), "rocksdb.live-sst-files-size") > bytes) {
+          large.add(family.range().from());
+        }
+      }
+      return large;
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
   /** Returns how much of its cache is in use. */
   long cachedBytes() {
     return options.cache.getUsage();

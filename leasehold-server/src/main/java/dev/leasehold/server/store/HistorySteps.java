@@ -23,6 +23,13 @@ final class HistorySteps {
   @Tag(199)
   record Age(long elapsedMillis, @Fixed long wallMillis, boolean mayDrop) implements Message {}
 
+  /**
+   * Begins a new period if this one is still open. It comes right after an {@link Age}, so the next
+   * counts no time in which the period was open.
+   */
+  @Tag(722)
+  record ClosePeriod(String table, long era, long period) implements Message {}
+
   /** Takes an erased key's arguments out of the records that these mentions name. */
   @Tag(201)
   record Blank(Key erased, long upToLife, List<byte[]> mentions) implements Message {}

@@ -2,7 +2,11 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.HistorySteps.Age;
+import dev.leasehold.server.store.HistorySteps.ClosePeriod;
 
 /** A leader's steps that make the periods of history and feeds older, and so drop them. */
 final class HistoryUpkeep {
@@ -53,5 +57,21 @@ final class HistoryUpkeep {
     proposals.propose(
         new Age(elapsedMillis, env.clock().wallMillis(), !state.cargo.isBeingCopied()),
         outcome -> aging = false);
+    if (proposals.level().has(Level.V0_13)) {
+      state.ownStorage.largePeriods().forEach(this::closeIfOpen);
+    }
+  }
+
+  /** A merge needs room for a second copy of a period, so none may grow to much of the disk. */
+  private void closeIfOpen(byte[] prefix) {
+    if (prefix[0] == HistoryLayout.START[0]
+        || prefix[0] == FeedLayout.ENTRIES[0]
+        || prefix[0] == FeedLayout.LOCATORS[0]) {
+      Buffer in = new Buffer(prefix).skipBytes(1);
+      ClosePeriod step = new ClosePeriod(Wire.getString(in), in.readLong(), in.readLong());
+      if (state.summary.history.of(step.table()).isOpen(step.era(), step.period())) {
+        proposals.propose(step);
+      }
+    }
   }
 }

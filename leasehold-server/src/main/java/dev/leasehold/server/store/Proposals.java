@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -33,6 +34,11 @@ final class Proposals {
     this.clock = clock;
     this.log = log;
     this.heads = heads;
+  }
+
+  /** Returns what all replicas can apply. */
+  Level level() {
+    return log.level();
   }
 
   boolean isFull() {

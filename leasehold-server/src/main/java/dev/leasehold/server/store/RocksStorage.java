@@ -38,11 +38,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RocksStorage implements Storage {
   private static final byte[] DELETED = {};
+
+  /**
+   * On a disk that has room for a table's whole time, no period of the usual length is as large.
+   */
+  private static final int LARGE_PERIODS_ON_DISK = 10;
+
+  private static final long LEAST_LARGE_PERIOD_BYTES = 512 << 20;
+
   private static final int LEAST_RANGES_IN_TASK = 10_000;
   private static final int MOST_TASKS_OF_RANGES = 64;
 
   private final Path folder;
   private final long bufferBytes;
+  private final long largePeriodBytes;
   private final ResidentRows resident;
 
   /** Only the worker uses them. */
@@ -73,6 +82,7 @@ public final class RocksStorage implements Storage {
   private final List<Database.Range> expired = new ArrayList<>();
   private volatile Database database;
   private long checkpoints;
+  private volatile List<byte[]> largePeriods = List.of();
 
   /** How much of the buffer the backlog has been told of. */
   private long countedBytes;
@@ -92,6 +102,8 @@ public final class RocksStorage implements Storage {
     this.resident = new ResidentRows(ThreadLocalRandom.current().nextLong(), rowsBytes);
     Folders.delete(folder);
     NativeLibrary.load(Files.createDirectories(folder));
+    this.largePeriodBytes =
+        Math.max(LEAST_LARGE_PERIOD_BYTES, folder.toFile().getTotalSpace() / LARGE_PERIODS_ON_DISK);
     this.deleter = new SlowDeleter(folder.resolve("links"));
     try {
       this.database = open(true);
@@ -279,6 +291,7 @@ public final class RocksStorage implements Storage {
               0,
               () -> {
                 database.flush();
+                largePeriods = database.periodsOver(largePeriodBytes);
                 deleter.watch(databaseFolder());
                 return true;
               });
@@ -370,6 +383,11 @@ public final class RocksStorage implements Storage {
   @Override
   public long bytesIn(byte[] from, byte[] to) {
     return database.bytesIn(new Database.Range(from, to));
+  }
+
+  @Override
+  public List<byte[]> largePeriods() {
+    return largePeriods;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.leasehold.server.store.HistoryLayout.Filed;
 import dev.leasehold.server.store.HistoryLayout.Place;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.server.store.HistorySteps.Blank;
+import dev.leasehold.server.store.HistorySteps.ClosePeriod;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Feeds;
@@ -78,6 +79,11 @@ final class ShardHistory implements Keeper {
       keep(keep.setting());
     } else if (step instanceof Age age) {
       age(age);
+    } else if (step instanceof ClosePeriod close) {
+      TableHistory table = tables.of(close.table());
+      if (table.isOpen(close.era(), close.period())) {
+        table.closePeriod();
+      }
     } else if (step instanceof Blank blank) {
       blank(blank);
     } else if (step instanceof LoadHistory load) {

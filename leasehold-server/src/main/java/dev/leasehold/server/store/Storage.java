@@ -131,6 +131,11 @@ public interface Storage extends AutoCloseable {
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);
 
+  /** Returns the prefixes of the periods that should grow no further. It does no I/O. */
+  default List<byte[]> largePeriods() {
+    return List.of();
+  }
+
   /** Returns all the records as they are now. */
   View view();
 

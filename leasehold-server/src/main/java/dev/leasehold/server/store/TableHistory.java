@@ -184,6 +184,15 @@ final class TableHistory {
     lost = false;
   }
 
+  boolean isOpen(long era, long period) {
+    return setting.isOn() && setting.era() == era && periods.lastKey() == period;
+  }
+
+  void closePeriod() {
+    periods.put(periods.lastKey() + 1, new Period());
+    openMillis = 0;
+  }
+
   /** Drops the periods that have had their time, and returns whether there were any. */
   boolean dropOld() {
     int before = periods.size();

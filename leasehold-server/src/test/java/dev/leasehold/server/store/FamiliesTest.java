@@ -320,6 +320,18 @@ class FamiliesTest {
   }
 
   @Test
+  void itNamesThePeriodsThatAreLarge() throws IOException {
+    try (Database database = open(4 << 20, CACHE_BYTES)) {
+      fill(database, 1, 2000);
+      fill(database, 2, 20_000);
+      database.flush();
+
+      assertThat(database.periodsOver(1 << 20))
+          .containsExactly(HistoryLayout.startOf(HistoryLayout.START, TABLE, 2));
+    }
+  }
+
+  @Test
   void aSeekInAPrefixEndsWithIt() throws IOException {
     try (Database database = open(1 << 30, CACHE_BYTES)) {
       fill(database, 1, 3);

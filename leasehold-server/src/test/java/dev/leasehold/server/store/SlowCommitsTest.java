@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.Move;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,15 +43,23 @@ class SlowCommitsTest extends ThreeShards {
 
   @Test
   void aSealThatTransfersOutlastGetsMoreTime() {
-    cluster.shards.get(2).pause();
-    round(0);
-    cluster.order(Move.of(cluster.map(), 0, 1, cluster.map().share(0)));
-
-    for (int i = 0; i < 40; i++) {
-      round(300);
+    Holdings source = home.roles.get(0).state().holdings;
+    for (int seals = 0; seals < 5 && source.has(a); seals++) {
+      // A transfer has locked the key, and ends 300 ms after the seal.
+      cluster.stop(
+          body -> body instanceof SpanMessages.Finish || body instanceof SpanMessages.Resolve);
+      assertThat(cluster.commit(seals + 1, c, a).join()).isTrue();
+      if (seals == 0) {
+        cluster.order(Move.of(cluster.map(), 0, 1, cluster.map().share(0)));
+      }
+      while (!source.isSealed()) {
+        cluster.pass(10);
+      }
+      cluster.pass(300);
+      cluster.resume();
     }
 
-    assertThat(home.roles.get(0).state().holdings.has(a)).isFalse();
+    assertThat(source.has(a)).isFalse();
   }
 
   @Test
