@@ -1,36 +1,51 @@
 package dev.leasehold.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Index;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.Page;
 import dev.leasehold.Query;
 import dev.leasehold.Ranking;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Table;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.Year;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index files a value as the table's class reads it, or its queries fail clearly. */
 @Timeout(120)
@@ -242,6 +257,152 @@ class IndexTypesTest {
     }
     assertThat(keys(byLevel.where(50))).containsExactly("ada");
   }
+
+  record Purse(long coins) {}
+
+  private static Codec<Purse> purses(boolean hasWayBack) {
+    Consumer<ObjectNode> up = json -> json.set("coins", json.remove("level"));
+    return Codecs.versioned(
+        Codecs.json(Purse.class),
+        hasWayBack
+            ? Migration.json(1, up, json -> json.set("level", json.remove("coins")))
+            : Migration.json(1, up));
+  }
+
+  /** The first page of the table has only values that are converted already. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void convertedValuesDoNotPassForProofThatAMigrationIsHarmless(boolean hasWayBack) {
+    Table<String> raw = member().table("purse", TEXT);
+    Map<String, String> all = new HashMap<>();
+    IntStream.range(0, 2500).forEach(i -> all.put("k" + i, "{'level':1}"));
+    raw.putAll(all);
+    Table<Purse> purses = member().table("purse", purses(hasWayBack));
+    for (String after = null; all.size() > 1000; ) {
+      Page<String> page = raw.keys("", after, 100);
+      page.items().forEach(all::remove);
+      raw.putAll(
+          page.items().stream().collect(toMap(key -> key, key -> "{'@leasehold.v':1,'coins':1}")));
+      after = page.next();
+    }
+    Index<Purse> byCoins = purses.index("coins").create();
+
+    Throwable failure;
+    do {
+      failure = catchThrowable(() -> keys(byCoins));
+    } while (failure instanceof NotAppliedException);
+
+    assertThat(failure).hasMessageContaining("leasehold migrate purse");
+  }
+
+  @Test
+  void aHarmlessMigrationIsTriedOnFewValuesHoweverLargeTheyAre() {
+    try (Leasehold old = member()) {
+      old.table("lot", Codecs.json(Lot.class)).put("k", new Lot(1, "x".repeat(2_000_000)));
+    }
+    AtomicInteger runs = new AtomicInteger();
+    Migration counted = Migration.json(1, json -> runs.incrementAndGet(), json -> {});
+    Index<Lot> byPrice =
+        member()
+            .table("lot", Codecs.versioned(Codecs.json(Lot.class), counted))
+            .index("price")
+            .create();
+
+    IntStream.range(0, 50).forEach(i -> assertThat(keys(byPrice)).containsExactly("k"));
+
+    assertThat(runs).hasValueBetween(1, 10);
+  }
+
+  record Stamped(long level, UUID badge) {
+    Stamped {
+      badge = badge == null ? UUID.randomUUID() : badge;
+    }
+  }
+
+  @Test
+  void aValueWhoseDefaultDiffersEachTimeIsLeftOutAndBlamesNoMigration() {
+    member().table("player", TEXT).put("ada", "{'level':1}");
+    Codec<Stamped> codec =
+        Codecs.versioned(Codecs.json(Stamped.class), Migration.json(1, json -> {}, json -> {}));
+
+    assertThat(keys(member().table("player", codec).index("badge").create())).isEmpty();
+  }
+
+  record Rated(long level, long best) {
+    Rated {
+      best = Math.max(best, level);
+    }
+  }
+
+  record Unrated(long level, Integer best) {}
+
+  @Reinterpreted("best")
+  record Unboxed(long level, int best) {}
+
+  @Test
+  void ifTheClassesCodeGivesAFieldRanksFollowItAndQueriesFailUntilItIsStored() {
+    try (Leasehold old = member()) {
+      old.table("rated", Codecs.json(Veteran.class)).put("ada", new Veteran(7));
+      old.table("unboxed", Codecs.json(Unrated.class)).put("ada", new Unrated(7, null));
+    }
+    assertFollowsCode(member().table("rated", Codecs.json(Rated.class)), new Rated(8, 8));
+    assertFollowsCode(member().table("unboxed", Codecs.json(Unboxed.class)), new Unboxed(8, 8));
+  }
+
+  private static <V> void assertFollowsCode(Table<V> table, V written) {
+    table.changes().keepFor(Duration.ofHours(1));
+    try (Ranking board = table.ranking("best")) {
+      assertThat(board.placeOf("ada")).isPresent();
+    }
+    Index<V> byBest = table.index("best").create();
+    assertThatIllegalStateException().isThrownBy(() -> keys(byBest)).withMessageContaining("'ada'");
+
+    table.put("ada", written);
+    while (catchThrowable(() -> keys(byBest)) instanceof IllegalStateException) {
+      Thread.onSpinWait();
+    }
+    assertThat(keys(byBest)).containsExactly("ada");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Wand.class, name = "wand"))
+  interface Wrapped {}
+
+  record Wand(long level) implements Wrapped {}
+
+  record Shelf(Wrapped item, OptionalDouble ratio, Year year) {}
+
+  @Test
+  void aSubtypeThatStandsUnderItsIdIsNamedInThePath() {
+    Table<Shelf> shelves = member().table("shelf", Codecs.json(Shelf.class));
+    shelves.put("k", new Shelf(new Wand(7), OptionalDouble.of(Double.NaN), Year.of(2020)));
+
+    assertThatIllegalArgumentException().isThrownBy(() -> shelves.index("item.level").create());
+    assertThat(keys(shelves.index("item.wand.level").create().where(7))).containsExactly("k");
+    assertThat(keys(shelves.index("year").create().where(2020))).containsExactly("k");
+    assertThat(keys(shelves.index("ratio").create())).isEmpty();
+  }
+
+  @Test
+  void aProcessWithoutTheClassAsksTheDefinitionOfTheBuildsThatRun() {
+    Table<String> raw = member().table("purse", TEXT);
+    raw.put("ada", "{'level':1}");
+    Leasehold old = member();
+    old.table("purse", Codecs.json(Veteran.class)).index("level").create();
+    Migration toText =
+        Migration.json(
+            1,
+            json -> json.put("level", json.get("level").asText()),
+            json -> json.put("level", json.get("level").asLong()));
+    member()
+        .table("purse", Codecs.versioned(Codecs.json(Titled.class), toText))
+        .index("level")
+        .create();
+
+    assertThat(keys(raw.index("level").atLeast(1))).containsExactly("ada");
+  }
+
+  record Titled(String level) {}
 
   record Lot(long price, String text) {}
 

@@ -48,7 +48,8 @@ public final class IndexAudit {
   public IndexAudit(Index<?> audited) {
     source = (TableIndex<?>) audited;
     index = source.inUse();
-    maker = new EntryMaker(List.of(index));
+    Definition ofClass = source.ofClass();
+    maker = new EntryMaker(List.of(index, ofClass.isTyped() ? ofClass : index));
     classes = RepairCheck.of(new BlockingTable<>(source.gate, source.calls));
   }
 
@@ -77,7 +78,7 @@ public final class IndexAudit {
       for (int i = 0; i < written.size() && misread.size() < MOST_WRONG; i++) {
         byte[] shown = written.get(i).bytes();
         if (shown != null
-            && !Arrays.equals(maker.read(stored.get(i)).sortKey(0), maker.read(shown).sortKey(0))) {
+            && !Arrays.equals(maker.read(stored.get(i)).sortKey(0), maker.read(shown).sortKey(1))) {
           misread.add(items.get(i).name());
         }
       }

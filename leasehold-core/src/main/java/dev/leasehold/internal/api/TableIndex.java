@@ -10,10 +10,7 @@ import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.peer.TrialMessage.AskIndex;
-import dev.leasehold.internal.peer.TrialMessage.IndexIs;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.HistorySetting;
@@ -48,13 +45,15 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
       return known;
     }
     ClusterLevel level = gate.entrance.keys().clusterLevel;
-    VersionUse versions = table.versions;
     OpenIndex fresh =
         new OpenIndex(
             index,
             calls.codec,
+            table.schema,
+            table.versions,
             () -> level.has(Level.V0_13),
-            () -> versions != null && versions.mayHoldOlder());
+            new IndexBuilds(gate),
+            gate.clock::nanos);
     known = table.indexes.putIfAbsent(index, fresh);
     if (known == null && !level.has(Level.V0_13)) {
       var unused = level.whenCurrent().thenRun(() -> gate.env.execute(() -> tend(gate, fresh)));
@@ -107,7 +106,7 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     }
     // One that stands is sent again, since its answer shows that the coordinator has a copy.
     HistorySetting on =
-        standing.isEmpty() ? Definition.toggled(firstDefinition().in(all)) : standing.get(0);
+        standing.isEmpty() ? Definition.toggled(ofClass().in(all)) : standing.get(0);
     var unused = send.apply(Definition.byUser(on));
     open.forget();
     long deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
@@ -121,20 +120,12 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     }
   }
 
-  /** A tool has no class, so it asks the members that have one. */
-  private Definition firstDefinition() {
+  /** Returns the definition that the table's class gives. A tool asks the members that have one. */
+  Definition ofClass() {
     if (open.wanted.isTyped() || !gate.entrance.keys().clusterLevel.has(Level.V0_13)) {
       return open.creatable();
     }
-    return RunningBuilds.ask(
-            gate, null, index.table(), number -> new AskIndex(number, index.name()))
-        .given()
-        .values()
-        .stream()
-        .map(answer -> Objects.requireNonNull(Definition.named(((IndexIs) answer).name())))
-        .filter(Definition::fitsAStore)
-        .max(Definition.BY_KNOWLEDGE)
-        .orElse(index);
+    return new IndexBuilds(gate).await(index).wanted().stream().findFirst().orElse(index);
   }
 
   /** Returns the definition that answers its queries now. */
@@ -190,8 +181,11 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     return Definition.existingBy(setting) != null;
   }
 
+  /** A retry gives way to a later call of a user, but not to a member's replacing a definition. */
   private HistorySetting store(HistorySetting setting) {
-    return ask(gate, index.table(), (store, reply) -> store.setHistory(setting, reply));
+    HistorySetting newest =
+        ask(gate, index.table(), (store, reply) -> store.setHistory(setting, reply));
+    return Definition.isByUser(newest) ? newest : setting;
   }
 
   /** One of the store's calls. */

@@ -4,16 +4,14 @@ import dev.leasehold.Page;
 import dev.leasehold.Query;
 import dev.leasehold.internal.call.IndexCall;
 import dev.leasehold.internal.index.Definition;
-import dev.leasehold.internal.index.MigrationCheck;
+import dev.leasehold.internal.index.FilingCheck;
 import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.index.Selection;
 import dev.leasehold.store.IndexQuery;
-import dev.leasehold.store.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -163,18 +161,14 @@ class TableQuery<V> implements Query<V> {
   }
 
   private void requireFiledAsRead(IndexCall.Result page, boolean values) {
-    MigrationCheck check = open.migration;
-    if (!check.appliesTo(page.index())) {
-      return;
+    if (open.filing.appliesTo(page.index())) {
+      List<FilingCheck.Found> found =
+          page.found().stream()
+              .filter(each -> values)
+              .map(
+                  each -> new FilingCheck.Found(nameOf(each), Objects.requireNonNull(each.value())))
+              .toList();
+      open.filing.require(page.index(), page.sample(), found, gate.clock.nanos());
     }
-    Scan.Page sample = page.sample();
-    if (sample != null) {
-      check.tryOn(page.index(), sample, gate.clock.nanos());
-    }
-    if (values) {
-      BiConsumer<String, byte @Nullable []> trial = check.trialOf(page.index());
-      page.found().forEach(found -> trial.accept(nameOf(found), found.value()));
-    }
-    check.require();
   }
 }

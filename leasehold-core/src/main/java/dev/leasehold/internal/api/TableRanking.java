@@ -3,6 +3,7 @@ package dev.leasehold.internal.api;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Ranking;
+import dev.leasehold.internal.index.ClassView;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.FieldCheck;
 import dev.leasehold.internal.index.FieldSurvey;
@@ -22,7 +23,8 @@ final class TableRanking implements Ranking {
   TableRanking(Gate gate, TableCalls<?> calls, Definition given) {
     FieldCheck.requireScore(given, calls.codec);
     this.calls = calls;
-    board = new Board(FieldSurvey.typed(given, calls.codec).reversed(), calls.codec);
+    Definition order = FieldSurvey.inFull(given, calls.codec).reversed();
+    board = new Board(order, new ClassView(order, calls.codec, calls.table.schema));
     mirror = new TableMirror(gate, calls, board);
     mirror.follower.catchUp(gate.timeoutNanos).exceptionally(late -> null).join();
   }

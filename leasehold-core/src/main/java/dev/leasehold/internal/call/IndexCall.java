@@ -3,7 +3,7 @@ package dev.leasehold.internal.call;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.EntryMaker;
-import dev.leasehold.internal.index.MigrationCheck;
+import dev.leasehold.internal.index.FilingCheck;
 import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.protocol.Timing;
@@ -46,7 +46,7 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
    *
    * @param next the entry after which the next begins, if there may be one
    * @param index the definition that has answered
-   * @param sample what the index's {@link MigrationCheck} has asked for, if anything
+   * @param sample what the index's {@link FilingCheck} has asked for, if anything
    */
   public record Result(
       List<Found> found, byte @Nullable [] next, Definition index, Scan.@Nullable Page sample) {
@@ -254,7 +254,7 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
 
   private void answer(List<Found> page, byte @Nullable [] next) {
     Scan sample =
-        open.migration.appliesTo(index) ? open.migration.nextSample(router.context.now()) : null;
+        open.filing.appliesTo(index) ? open.filing.nextSample(router.context.now()) : null;
     if (sample == null) {
       succeed(new Result(page, next, index, null));
       return;

@@ -36,10 +36,14 @@ public record Definition(String table, List<Field> fields, int version) {
    */
   public static final String PREFIX = "leasehold.index/";
 
-  /** Orders the definitions of one index. The last is of the newest class, and says the most. */
-  public static final Comparator<Definition> BY_KNOWLEDGE =
-      Comparator.comparingInt(Definition::version)
-          .thenComparingInt(each -> each.name().length())
+  /**
+   * Orders the definitions of one index for a process that could use any. The earliest version's
+   * comes first, since values are stored in that while its builds run, and the untyped one last.
+   */
+  public static final Comparator<Definition> PREFERENCE =
+      Comparator.<Definition, Boolean>comparing(each -> !each.isTyped())
+          .thenComparingInt(Definition::version)
+          .thenComparingInt(each -> -each.name().length())
           .thenComparing(Definition::name);
 
   /** PostgreSQL cannot look up a name of over 2,700 bytes. */
@@ -157,10 +161,14 @@ public record Definition(String table, List<Field> fields, int version) {
     return new HistorySetting(setting.table(), setting.revision(), setting.era(), 0, BY_USER);
   }
 
+  public static boolean isByUser(HistorySetting setting) {
+    return setting.sinceMillis() == BY_USER;
+  }
+
   /** Whether a user has dropped it between two listings of a store's settings. */
   boolean wasDropped(List<HistorySetting> before, List<HistorySetting> after) {
     HistorySetting now = in(after);
-    return now.era() > in(before).era() && now.era() % 2 == 0 && now.sinceMillis() == BY_USER;
+    return now.era() > in(before).era() && now.era() % 2 == 0 && isByUser(now);
   }
 
   /** Returns its setting among a store's, which says that it has never existed if they lack it. */
@@ -181,7 +189,7 @@ public record Definition(String table, List<Field> fields, int version) {
         + table;
   }
 
-  public boolean fitsAStore() {
+  boolean fitsAStore() {
     return name().getBytes(StandardCharsets.UTF_8).length <= MOST_NAME_BYTES;
   }
 

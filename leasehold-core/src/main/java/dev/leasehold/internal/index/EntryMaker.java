@@ -243,11 +243,16 @@ public final class EntryMaker {
         return true;
       }
     }
+    Search placeless = null;
     for (Fallback fallback : field.fallbacks) {
       if (fallback.search.depth == fallback.depth
+          && !fallback.search.equals(placeless)
           && fallback.typeIds.entrySet().stream().allMatch(id -> has(id.getKey(), id.getValue()))) {
-        key.writeBytes(fallback.bytes);
-        return true;
+        if (fallback.bytes.length > 0) {
+          key.writeBytes(fallback.bytes);
+          return true;
+        }
+        placeless = fallback.search;
       }
     }
     return false;

@@ -2,6 +2,7 @@ package dev.leasehold.internal.index;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.json.FieldValues;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.version.VersionedCodec;
@@ -63,9 +64,11 @@ public final class FieldCheck {
     }
     String name = path.get(0);
     if (outline.kind().equals("one-of")) {
-      return outline.typeProperty() == null
-          || name.equals(outline.typeProperty())
-          || outline.members().stream().anyMatch(subtype -> mayHold(subtype.value(), path, kinds));
+      List<String> rest = path.subList(FieldValues.isWrapped(outline) ? 1 : 0, path.size());
+      return name.equals(outline.typeProperty())
+          || outline.members().isEmpty()
+          || FieldValues.subtypesAt(outline, path).stream()
+              .anyMatch(subtype -> mayHold(subtype.value(), rest, kinds));
     }
     if (outline.kind().equals("row")) {
       return false;

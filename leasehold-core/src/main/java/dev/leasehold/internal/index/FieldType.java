@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * stored, and every process that makes entries must file a text alike.
  */
 enum FieldType {
-  /** No class has said. A text is a text, unless it looks like an instant. */
+  /** No class has the field. A text is a text, unless it looks like an instant. */
+  UNKNOWN("anything"),
+  /** The same, for a field whose class may store anything. */
   ANY("anything"),
   BOOLEAN("a boolean"),
   NUMBER("a number"),
@@ -79,7 +81,7 @@ enum FieldType {
       case UUID -> SortKeys.putPlainText(out, text.toLowerCase(Locale.ROOT));
       case INSTANT -> SortKeys.putInstant(out, withoutOffset(text));
       case DATE, DATE_TIME, TIME -> SortKeys.putLocalTime(out, asWritten(text));
-      case ANY -> SortKeys.putText(out, text);
+      case UNKNOWN, ANY -> SortKeys.putText(out, text);
     }
     return true;
   }
@@ -177,7 +179,8 @@ enum FieldType {
 
   /** Whether a query may name such a value, which is no text, for a field of this type. */
   boolean isComparableWith(FieldType value) {
-    return this == ANY
+    return this == UNKNOWN
+        || this == ANY
         || this == value
         || (isNumber() && value == NUMBER)
         || (this == TEXT && value == UUID);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * {@code get} shows it. It is a part of the index's stored name.
  *
  * @param synonyms the texts of renamed constants, and the text that each stands for
- * @param defaults the bytes under which a value is filed if it has such a gap, each as a character
+ * @param defaults the bytes under which a value is filed if it has such a gap, each as a character.
+ *     The first gap that fits counts, and one with no bytes gives the value no place
  */
 record Filing(
     FieldType type,
@@ -25,8 +26,7 @@ record Filing(
     SortedMap<String, String> synonyms,
     SortedMap<Gap, String> defaults) {
   /** That of a field of which no class has said anything. */
-  static final Filing NONE =
-      new Filing(FieldType.ANY, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
+  static final Filing NONE = only(FieldType.UNKNOWN);
 
   /** Another name for one step of one of the field's paths. */
   record Alias(int path, int depth, String name) implements Comparable<Alias> {
@@ -44,11 +44,15 @@ record Filing(
   /** Says that the object at some depth of a path has this type id. */
   record Subtype(int depth, String property, String id) {}
 
-  /** Says that the object at some depth of a path lacks the next step. */
+  /**
+   * Says that the object at some depth of a path lacks the next step. One for some subtypes comes
+   * before that for all.
+   */
   record Gap(int path, int depth, List<Subtype> subtypes) implements Comparable<Gap> {
     private static final Comparator<Gap> ORDER =
         Comparator.comparingInt(Gap::path)
             .thenComparingInt(Gap::depth)
+            .thenComparingInt(gap -> -gap.subtypes.size())
             .thenComparing(
                 gap ->
                     gap.subtypes.stream()
@@ -84,28 +88,9 @@ record Filing(
     return steps;
   }
 
-  /**
-   * Returns one that serves the builds of both, or null if none can. Builds of one version may have
-   * different defaults only while no value lacks the field, so either's will do.
-   */
-  @Nullable Filing with(Filing other, boolean areOfOneVersion) {
-    if (equals(NONE) || other.equals(NONE)) {
-      return equals(NONE) ? other : this;
-    } else if (type != other.type
-        || !(areOfOneVersion
-            || (defaults.equals(other.defaults) && synonyms.equals(other.synonyms)))) {
-      return null;
-    }
-    Filing both =
-        new Filing(
-            type,
-            new TreeSet<>(other.aliases),
-            new TreeMap<>(other.synonyms),
-            new TreeMap<>(other.defaults));
-    both.aliases.addAll(aliases);
-    both.synonyms.putAll(synonyms);
-    both.defaults.putAll(defaults);
-    return both;
+  /** Returns one that says nothing but a type. */
+  static Filing only(FieldType type) {
+    return new Filing(type, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
   }
 
   static void put(Buffer out, Filing filing) {

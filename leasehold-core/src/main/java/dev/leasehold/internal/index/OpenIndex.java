@@ -1,54 +1,73 @@
 package dev.leasehold.internal.index;
 
 import dev.leasehold.Codec;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.IndexQuery.State;
 import dev.leasehold.store.Store;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One member's use of an index. It finds the stored definition that files values as this build
- * reads them. If the store has only others, it has that one built beside them, and drops them once
- * it is ready. It asks the store on the engine's thread.
+ * reads them. If the store has only others, it has that one built beside them. It drops them once
+ * its own is ready and no running build needs them. It asks the store on the engine's thread.
  */
 public final class OpenIndex {
+  /** While another build needs a definition, it asks again after this, and then ever less often. */
+  private static final long FIRST_GAP_NANOS = 30 * Timing.SECOND_NANOS;
+
+  private static final long LONGEST_GAP_NANOS = 1800 * Timing.SECOND_NANOS;
+
   /** What this build's class gives. */
   public final Definition wanted;
 
-  public final MigrationCheck migration;
+  public final FilingCheck filing;
   private final BooleanSupplier takesTypes;
-  private final BooleanSupplier mayHoldOlder;
+  private final Builds builds;
+  private final LongSupplier nanos;
 
   /** The last plan, and what was so when it was asked for. Null until the first query. */
   private volatile @Nullable Plan plan;
 
   private volatile @Nullable Basis basis;
+  private volatile long listAgainNanos = Long.MAX_VALUE;
+  private volatile long gapNanos = FIRST_GAP_NANOS;
 
   private record Basis(boolean takesTypes, boolean mayHoldOlder) {}
 
   /**
    * It may run the constructors of the codec's classes.
    *
+   * @param schema the table's, if it is JSON without versions
+   * @param versions the table's, if it declares any
    * @param takesTypes whether every process of the cluster knows typed definitions
-   * @param mayHoldOlder whether the table may have values of an earlier version than the codec's
    */
   public OpenIndex(
-      Definition index, Codec<?> codec, BooleanSupplier takesTypes, BooleanSupplier mayHoldOlder) {
+      Definition index,
+      Codec<?> codec,
+      @Nullable TableSchema schema,
+      @Nullable VersionUse versions,
+      BooleanSupplier takesTypes,
+      Builds builds,
+      LongSupplier nanos) {
     this.wanted = FieldSurvey.typed(index, codec);
-    if (!wanted.fitsAStore()) {
-      throw new IllegalArgumentException(
-          "The fields of the index %s have too many subtypes, aliases or long defaults for a store to keep"
-              .formatted(index));
-    }
-    this.migration = new MigrationCheck(wanted, codec, mayHoldOlder);
+    this.filing = new FilingCheck(wanted, new ClassView(wanted, codec, schema), versions);
     this.takesTypes = takesTypes;
-    this.mayHoldOlder = mayHoldOlder;
+    this.builds = builds;
+    this.nanos = nanos;
   }
 
   /** Returns the definition with which to create the index now. */
@@ -73,9 +92,10 @@ public final class OpenIndex {
 
   /** Looks for a definition to replace or to drop, if there may be a new one. No query waits. */
   public void tend(Store store) {
-    Basis now = new Basis(takesTypes.getAsBoolean(), mayHoldOlder.getAsBoolean());
-    if (!now.equals(basis)) {
+    Basis now = new Basis(takesTypes.getAsBoolean(), filing.mayHoldOlder());
+    if (!now.equals(basis) || nanos.getAsLong() >= listAgainNanos) {
       basis = now;
+      listAgainNanos = Long.MAX_VALUE;
       if (creatable().isTyped()) {
         new Reading(store, OpenIndex::nothingOf, page -> {}, false).list();
       }
@@ -128,7 +148,29 @@ public final class OpenIndex {
     }
 
     private void listed(List<HistorySetting> settings) {
-      Plan made = Plan.of(creatable(), settings, mayHoldOlder.getAsBoolean());
+      List<Definition> stored = Plan.storedFor(wanted, settings);
+      if (wanted.isTyped() || stored.stream().filter(Definition::isTyped).count() < 2) {
+        follow(Plan.of(creatable(), settings), settings);
+        return;
+      }
+      // A process with no class goes by the builds that run.
+      out = () -> isCancelled = true;
+      builds.ask(
+          wanted,
+          census -> {
+            Definition used =
+                census.wanted().stream()
+                    .map(each -> Plan.targetAmong(stored, each))
+                    .filter(stored::contains)
+                    .findFirst()
+                    .orElse(wanted);
+            if (!isCancelled) {
+              follow(Plan.of(used, settings), settings);
+            }
+          });
+    }
+
+    private void follow(@Nullable Plan made, List<HistorySetting> settings) {
       plan = made;
       if (made == null) {
         reply.accept(IndexQuery.Page.of(State.ABSENT));
@@ -176,7 +218,7 @@ public final class OpenIndex {
               page -> {
                 if (page.state() == State.READY) {
                   if (tried == 0) {
-                    dropObsolete(by);
+                    dropOthers(by);
                   }
                   reply.accept(page);
                 } else if (page.state() == State.ABSENT && !hasListed) {
@@ -189,13 +231,41 @@ public final class OpenIndex {
               });
     }
 
-    private void dropObsolete(Plan by) {
-      if (!by.obsolete().isEmpty() && by.equals(plan)) {
-        plan = Plan.asking(by.target());
-        for (HistorySetting each : by.obsolete()) {
+    private void dropOthers(Plan by) {
+      if (by.others().isEmpty() || !by.equals(plan)) {
+        return;
+      }
+      plan = Plan.asking(by.target());
+      if (!wanted.isTyped() || !by.target().isTyped()) {
+        return;
+      }
+      List<Definition> stored = new ArrayList<>(Plan.storedFor(wanted, by.others()));
+      if (stored.stream().noneMatch(Definition::isTyped)) {
+        dropAllBut(Set.of(), by.others());
+        return;
+      }
+      stored.add(by.target());
+      stored.sort(Definition.PREFERENCE);
+      builds.ask(
+          wanted.untyped(),
+          census -> {
+            Stream<Definition> needed =
+                census.isWhole()
+                    ? census.wanted().stream().map(each -> Plan.targetAmong(stored, each))
+                    : stored.stream().filter(Definition::isTyped);
+            dropAllBut(needed.map(Definition::name).collect(Collectors.toSet()), by.others());
+          });
+    }
+
+    private void dropAllBut(Set<String> needed, List<HistorySetting> others) {
+      for (HistorySetting each : others) {
+        if (needed.contains(each.table())) {
+          listAgainNanos = nanos.getAsLong() + gapNanos;
+        } else {
           var unused = store.setHistory(Definition.toggled(each), newest -> {});
         }
       }
+      gapNanos = Math.min(LONGEST_GAP_NANOS, 2 * gapNanos);
     }
 
     @Override

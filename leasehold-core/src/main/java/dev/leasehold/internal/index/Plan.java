@@ -4,17 +4,18 @@ import dev.leasehold.store.HistorySetting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of the definitions that a store has for some fields serves one build. Builds that list the
- * same settings and can share a definition choose the same, so none drops what another needs.
+ * Which of the definitions that a store has for some fields serves one build.
  *
  * @param target the one to ask. The store may not have it yet
  * @param meanwhile those that may answer while the target is being built, best first
- * @param obsolete the settings of those that no build needs once it has been
+ * @param others the settings of all but the target. Another build may still need them
  */
-record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> obsolete) {
+record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> others) {
   static Plan asking(Definition only) {
     return new Plan(only, List.of(), List.of());
   }
@@ -24,66 +25,47 @@ record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> 
    *
    * @param wanted the definition that the build's class gives, or an untyped one if it has none or
    *     the cluster cannot take that yet
-   * @param olderMayRun whether builds of earlier declared versions may still use the table
    */
-  static @Nullable Plan of(Definition wanted, List<HistorySetting> settings, boolean olderMayRun) {
+  static @Nullable Plan of(Definition wanted, List<HistorySetting> settings) {
     List<Definition> stored = storedFor(wanted, settings);
     if (stored.isEmpty()) {
       return null;
     }
-    Definition target = wanted.isTyped() ? wanted : stored.get(stored.size() - 1);
-    List<Definition> replaced = new ArrayList<>();
-    for (Definition each : wanted.isTyped() ? stored : List.<Definition>of()) {
-      Definition both = joined(each, target, wanted.version());
-      target = both == null ? target : both;
-      if (both != null || (each.version() < wanted.version() && !olderMayRun)) {
-        replaced.add(each);
-      }
-    }
-    replaced.remove(target);
-    List<Definition> meanwhile = new ArrayList<>();
-    for (Definition each : stored) {
-      if (!each.equals(target) && haveSameTypes(each, wanted)) {
-        meanwhile.add(0, each);
-      }
-    }
-    return new Plan(target, meanwhile, replaced.stream().map(each -> each.in(settings)).toList());
+    Definition target = targetAmong(stored, wanted);
+    List<Definition> others = new ArrayList<>(stored);
+    others.remove(target);
+    return new Plan(
+        target,
+        others.stream().filter(each -> agree(each, target, Plan::haveOneType)).toList(),
+        others.stream().map(each -> each.in(settings)).toList());
   }
 
-  /** Returns the definitions that a store has for an index, the one that says most last. */
+  /** Returns the definitions that a store has for an index, in {@link Definition#PREFERENCE}. */
   static List<Definition> storedFor(Definition index, List<HistorySetting> settings) {
     return settings.stream()
         .map(Definition::existingBy)
         .filter(Objects::nonNull)
         .filter(each -> each.untyped().equals(index.untyped()))
-        .sorted(Definition.BY_KNOWLEDGE)
+        .sorted(Definition.PREFERENCE)
         .toList();
   }
 
-  /** Returns a definition that serves the builds of both, which is the stored one if that does. */
-  private static @Nullable Definition joined(Definition stored, Definition own, int version) {
-    List<Filing> filings = new ArrayList<>();
-    for (Filing filing : stored.filings()) {
-      Filing both = filing.with(own.filings().get(filings.size()), stored.version() == version);
-      if (both == null) {
-        return null;
-      }
-      filings.add(both);
-    }
-    if (stored.isTyped() && filings.equals(stored.filings())) {
-      return stored;
-    }
-    return filings.equals(own.filings()) ? own : stored.filedBy(filings, version);
+  /** A build can use a definition that says just what it would, of each field that it has. */
+  static Definition targetAmong(List<Definition> stored, Definition wanted) {
+    return stored.stream()
+        .filter(each -> each.isTyped() || !wanted.isTyped())
+        .filter(
+            each -> agree(each, wanted, (its, own) -> own.equals(Filing.NONE) || own.equals(its)))
+        .findFirst()
+        .orElse(wanted);
   }
 
-  private static boolean haveSameTypes(Definition one, Definition other) {
-    for (int i = 0; i < one.fields().size(); i++) {
-      FieldType first = one.filings().get(i).type();
-      FieldType second = other.filings().get(i).type();
-      if (first != second && first != FieldType.ANY && second != FieldType.ANY) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean haveOneType(Filing one, Filing other) {
+    return one.type() == other.type() || one.equals(Filing.NONE) || other.equals(Filing.NONE);
+  }
+
+  private static boolean agree(Definition one, Definition other, BiPredicate<Filing, Filing> test) {
+    return IntStream.range(0, one.fields().size())
+        .allMatch(i -> test.test(one.fields().get(i).filing(), other.fields().get(i).filing()));
   }
 }

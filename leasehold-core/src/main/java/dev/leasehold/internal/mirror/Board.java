@@ -1,11 +1,11 @@
 package dev.leasehold.internal.mirror;
 
-import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Ranking.Place;
+import dev.leasehold.internal.index.ClassView;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.EntryMaker;
-import dev.leasehold.internal.index.MigrationCheck;
 import dev.leasehold.internal.index.SortedEntries;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Board implements Sink {
   private final Definition order;
-  private final Codec<?> codec;
+  private final ClassView view;
   private final EntryMaker maker;
   private @Nullable SortedEntries shown;
   private @Nullable SortedEntries written;
 
   /** Takes the order with the best first. */
-  public Board(Definition order, Codec<?> codec) {
-    this.codec = codec;
+  public Board(Definition order, ClassView view) {
+    this.view = view;
     this.order = order;
     this.maker = new EntryMaker(List.of(order));
   }
@@ -40,7 +40,7 @@ public final class Board implements Sink {
   public void take(List<State> states) {
     List<SortedEntries.Change> changes = new ArrayList<>();
     for (State state : states) {
-      byte[] sortKey = maker.read(MigrationCheck.converted(codec, state.stored())).sortKey(0);
+      byte[] sortKey = sortKeyOf(state);
       changes.add(
           new SortedEntries.Change(
               state.name().getBytes(StandardCharsets.UTF_8),
@@ -52,6 +52,14 @@ public final class Board implements Sink {
       }
     }
     put(changes);
+  }
+
+  private byte @Nullable [] sortKeyOf(State state) {
+    try {
+      return view.sortKey(maker, state.stored());
+    } catch (CodecException unreadable) {
+      return null;
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")

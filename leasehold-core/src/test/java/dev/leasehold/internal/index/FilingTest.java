@@ -36,7 +36,11 @@ class FilingTest {
 
   record Aliased(@JsonAlias("coins") long gold) {}
 
-  record OtherAlias(@JsonAlias("money") long gold) {}
+  public static class OtherDefault {
+    public long gold = 3;
+  }
+
+  record Open(Object gold) {}
 
   record Textual(String gold) {}
 
@@ -49,8 +53,8 @@ class FilingTest {
     return Definition.toggled(HistorySetting.none(index.name()));
   }
 
-  private static Plan plan(Definition wanted, boolean olderMayRun, Definition... stored) {
-    return Plan.of(wanted, Stream.of(stored).map(FilingTest::on).toList(), olderMayRun);
+  private static Plan plan(Definition wanted, Definition... stored) {
+    return Plan.of(wanted, Stream.of(stored).map(FilingTest::on).toList());
   }
 
   @Test
@@ -61,41 +65,38 @@ class FilingTest {
 
     assertThat(index.name())
         .isEqualTo(
-            "leasehold.index/-damage,metal*AgIBAAAEaHVydAACAAAAAQAEdHlwZQNheGUCIgADYm93AwABBUFVUlVNBEdPTEQAAg/a/b");
+            "leasehold.index/-damage,metal*AgMBAAAEaHVydAABAAAAAAIiAAQAAQVBVVJVTQRHT0xEAAI/a/b");
     assertThat(Definition.named(index.name())).isEqualTo(index);
   }
 
   @Test
   void anUntypedDefinitionAnswersUntilItIsReplaced() {
     Definition typed = of(Plain.class, 0);
+    Plan replacing = new Plan(typed, List.of(UNTYPED), List.of(on(UNTYPED)));
 
-    assertThat(plan(typed, false, UNTYPED))
-        .isEqualTo(new Plan(typed, List.of(UNTYPED), List.of(on(UNTYPED))));
-    assertThat(plan(UNTYPED, false, UNTYPED, typed))
-        .isEqualTo(new Plan(typed, List.of(UNTYPED), List.of()));
-    assertThat(plan(typed, false)).isNull();
+    assertThat(plan(typed, UNTYPED)).isEqualTo(replacing);
+    assertThat(plan(UNTYPED, UNTYPED, typed)).isEqualTo(replacing);
+    assertThat(plan(typed)).isNull();
   }
 
   @Test
-  void buildsThatCanShareADefinitionChooseTheSame() {
-    Definition one = of(Aliased.class, 0);
-    Definition other = of(OtherAlias.class, 0);
-    Definition both = plan(one, false, other).target();
+  void aBuildUsesOnlyADefinitionThatSaysWhatItWouldOfTheFieldsThatItHas() {
+    Definition stored = of(Plain.class, 0);
 
-    assertThat(both).isNotIn(one, other).isEqualTo(plan(other, false, one).target());
-    for (Definition wanted : List.of(one, other, of(Plain.class, 0), of(Plain.class, 1))) {
-      assertThat(plan(wanted, false, both)).isEqualTo(Plan.asking(both));
-      assertThat(plan(wanted, false, one, other, both).target()).isEqualTo(both);
+    assertThat(plan(of(Plain.class, 1), stored)).isEqualTo(Plan.asking(stored));
+    assertThat(plan(of(Bow.class, 0), stored)).isEqualTo(Plan.asking(stored));
+    for (Class<?> other : List.of(Aliased.class, OtherDefault.class, Textual.class, Open.class)) {
+      assertThat(plan(of(other, 0), stored).target()).isEqualTo(of(other, 0));
+      assertThat(plan(stored, of(other, 0)).target()).isEqualTo(stored);
     }
   }
 
   @Test
-  void aVersionWithAnotherTypeLeavesTheEarlierDefinitionWhileThatMayBeNeeded() {
-    Definition earlier = of(Textual.class, 0);
-    Definition later = of(Plain.class, 1);
+  void oneWithAnotherTypeNeverAnswersMeanwhile() {
+    Definition stored = of(Plain.class, 0);
 
-    assertThat(plan(later, true, earlier)).isEqualTo(Plan.asking(later));
-    assertThat(plan(earlier, false, earlier, later)).isEqualTo(Plan.asking(earlier));
-    assertThat(plan(later, false, earlier, later).obsolete()).containsExactly(on(earlier));
+    assertThat(plan(of(Aliased.class, 0), stored).meanwhile()).containsExactly(stored);
+    assertThat(plan(of(Textual.class, 1), stored).meanwhile()).isEmpty();
+    assertThat(plan(of(Open.class, 1), stored).meanwhile()).isEmpty();
   }
 }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -29,8 +30,17 @@ class OpenIndexTest {
   private final List<String> answeredBy = new ArrayList<>();
   private boolean takesTypes;
   private boolean isBuilt;
+  private long nowNanos;
+  private Builds.Census census = new Builds.Census(List.of(), true);
   private final OpenIndex index =
-      new OpenIndex(UNTYPED, Codecs.json(Lot.class), () -> takesTypes, () -> false);
+      new OpenIndex(
+          UNTYPED,
+          Codecs.json(Lot.class),
+          null,
+          null,
+          () -> takesTypes,
+          (untyped, reply) -> reply.accept(census),
+          () -> nowNanos);
   private final Store store =
       (Store)
           Proxy.newProxyInstance(
@@ -104,6 +114,28 @@ class OpenIndexTest {
     assertThat(standing()).containsExactly(index.wanted.name());
     assertThat(answeredBy)
         .containsExactly(UNTYPED.name(), UNTYPED.name(), UNTYPED.name(), index.wanted.name());
+  }
+
+  record OtherLot(String price) {}
+
+  @Test
+  void anotherBuildsDefinitionIsDroppedOnlyOnceNoMemberCanNeedIt() {
+    Definition other = FieldSurvey.typed(UNTYPED, Codecs.json(OtherLot.class));
+    set(Definition.toggled(HistorySetting.none(other.name())));
+    takesTypes = true;
+    isBuilt = true;
+
+    for (Builds.Census each :
+        List.of(new Builds.Census(List.of(other), true), new Builds.Census(List.of(), false))) {
+      census = each;
+      query();
+      assertThat(standing()).containsExactlyInAnyOrder(other.name(), index.wanted.name());
+      nowNanos += TimeUnit.HOURS.toNanos(1);
+    }
+
+    census = new Builds.Census(List.of(), true);
+    query();
+    assertThat(standing()).containsExactly(index.wanted.name());
   }
 
   @Test

@@ -1,16 +1,21 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Year;
 import java.time.ZonedDateTime;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +36,10 @@ public final class FieldValues {
           123d,
           BigInteger.valueOf(123),
           BigDecimal.valueOf(123),
+          OptionalInt.of(123),
+          OptionalLong.of(123),
+          OptionalDouble.of(123),
+          Year.of(2001),
           "a",
           'a',
           new UUID(10, 11),
@@ -133,7 +142,8 @@ public final class FieldValues {
 
   private static Stream<Shape> shapesAt(Outline holder, List<String> path) {
     if (holder.kind().equals("one-of")) {
-      return holder.members().stream().flatMap(subtype -> shapesAt(subtype.value(), path));
+      List<String> rest = path.subList(isWrapped(holder) ? 1 : 0, path.size());
+      return subtypesAt(holder, path).stream().flatMap(subtype -> shapesAt(subtype.value(), rest));
     }
     return holder.members().stream()
         .filter(member -> isAt(holder, member, path.get(0)))
@@ -142,6 +152,26 @@ public final class FieldValues {
                 path.size() > 1
                     ? shapesAt(member.value(), path.subList(1, path.size()))
                     : Stream.ofNullable(shapeOf(holder.declared(), member)));
+  }
+
+  /** Whether a missing field may get something from outside its value, such as the time. */
+  public static boolean isStamped(FieldDefault missing) {
+    return !missing.isSteady();
+  }
+
+  /** Whether a one-of's object stands under its type id, which then is a step of a path. */
+  public static boolean isWrapped(Outline choice) {
+    return choice instanceof OneOfShape shape && shape.style() == JsonTypeInfo.As.WRAPPER_OBJECT;
+  }
+
+  /** Returns the subtypes of a one-of into which a path may lead. None leads into an array. */
+  public static List<Outline.Member> subtypesAt(Outline choice, List<String> path) {
+    if (choice instanceof OneOfShape shape && shape.style() == JsonTypeInfo.As.WRAPPER_ARRAY) {
+      return List.of();
+    }
+    return choice.members().stream()
+        .filter(each -> !isWrapped(choice) || (path.size() > 1 && isAt(choice, each, path.get(0))))
+        .toList();
   }
 
   /** Whether what an object or a map has under a name is read as this member. */

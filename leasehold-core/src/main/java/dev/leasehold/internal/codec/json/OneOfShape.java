@@ -148,6 +148,11 @@ final class OneOfShape extends Shape {
         binding.mapped(), Objects.requireNonNull(types.get(member.name())), member.value());
   }
 
+  /** Returns how its type id is stored. */
+  JsonTypeInfo.As style() {
+    return ids.getTypeInclusion();
+  }
+
   @Override
   public @Nullable String outerTypeProperty() {
     return typeProperty() == null ? ids.getPropertyName() : null;
