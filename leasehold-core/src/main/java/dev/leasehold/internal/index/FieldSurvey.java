@@ -258,7 +258,7 @@ public final class FieldSurvey {
   }
 
   /** States once the default that most subtypes have in a place, and then only the exceptions. */
-  private static void shorten(SortedMap<Gap, String> defaults, Gap inAll, List<Subtype> subtypes) {
+  private static void shorten(Map<Gap, String> defaults, Gap inAll, List<Subtype> subtypes) {
     Map<String, List<Gap>> byDefault = new TreeMap<>();
     for (Subtype subtype : subtypes) {
       Gap gap = new Gap(inAll.path(), inAll.depth(), List.of(subtype));
