@@ -142,8 +142,8 @@ public interface Table<V> {
    * transaction was given and returned is kept with each of its keys, until all are erased.
    *
    * <p>It also removes the key's {@link History} and its items in every {@link Feed}, and then the
-   * arguments of its transactions from other keys' histories. If it ends as unknown, call it again,
-   * since that may be half done.
+   * arguments of its transactions from other keys' histories. If it ends as unknown and was
+   * applied, the store finishes that by itself once all of it is up.
    *
    * @throws NotAppliedException also if the store cannot erase
    */

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.row.RowLife;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.postgres.BatchedWrite.Brought;
+import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistoryRecord.Partner;
 import java.util.ArrayList;
@@ -33,7 +35,7 @@ final class RecordColumns {
     }
     List<Brought<HistoryRecord>> all =
         BatchedWrite.gather(recorded, write -> Objects.requireNonNull(write.records()).records());
-    List<HistoryRecord> records = all.stream().map(Brought::item).toList();
+    List<HistoryRecord> records = all.stream().map(RecordColumns::asFiled).toList();
     return List.of(
         Columns.flags(writes, RecordColumns::isRecorded),
         Columns.numbers(all, Brought::commit),
@@ -51,6 +53,22 @@ final class RecordColumns {
         Columns.bytes(records, record -> array(record, RecordColumns::hexKeys)),
         Columns.bytes(records, record -> array(record, RecordColumns::numbers)),
         Columns.bytes(records, HistoryRecord::undo));
+  }
+
+  /** A commit's records are filed after its erasures, which would miss their arguments. */
+  private static HistoryRecord asFiled(Brought<HistoryRecord> brought) {
+    HistoryRecord record = brought.item();
+    if (record.partners().isEmpty()) {
+      return record;
+    }
+    for (Commit.Write write : brought.by().commit().writes()) {
+      if (write.erases()
+          && record.hasArgumentOf(write.key(), Long.MAX_VALUE)
+          && record.hasArgumentOf(write.key(), RowLife.lastErased(write.row()))) {
+        return record.withArgumentErased();
+      }
+    }
+    return record;
   }
 
   private static boolean isRecorded(BatchedWrite each) {

@@ -2,7 +2,17 @@
 -- All three hold the advisory lock 5, since each locks rows in an order of its own.
 -- Filing and reading wait for none of them.
 
--- Removes all records, entries and timers of these keys, of any era.
+-- Removes the arguments of all transactions that a key has had a part in.
+-- The index of partners can be read only by a bitmap scan.
+CREATE OR REPLACE FUNCTION leasehold.erase_mentions(erased bytea) RETURNS void LANGUAGE plpgsql
+SET enable_bitmapscan = on
+AS $$
+BEGIN
+  UPDATE leasehold.records SET argument = NULL, argument_status = 1
+    WHERE argument IS NOT NULL AND partners @> ARRAY[erased];
+END $$;
+
+-- Removes all records, entries and timers of these keys, of any era, and their arguments in other keys' records.
 CREATE OR REPLACE FUNCTION leasehold.erase_attached(keys bytea[]) RETURNS void LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -14,6 +24,7 @@ BEGIN
       AND table_id = (SELECT id FROM leasehold.history_tables WHERE name = leasehold.table_of(erased));
     DELETE FROM leasehold.feed_entries WHERE key = erased;
     DELETE FROM leasehold.timer_queue WHERE key = erased;
+    PERFORM leasehold.erase_mentions(erased);
   END LOOP;
 END $$;
 

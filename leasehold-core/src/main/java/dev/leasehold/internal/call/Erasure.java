@@ -13,6 +13,9 @@ import java.util.function.Consumer;
  * keys' histories. In that order no transaction can come between the two and be missed. A retry is
  * answered from the write's receipt, and does the second step again. That step goes by the key's
  * last erasure, which may be a later one than this, and whose arguments must go as well.
+ *
+ * <p>The bundled store and PostgreSQL take the second step by themselves too, in case the caller is
+ * gone. This one lets the call return only once it is done.
  */
 public final class Erasure implements Completion<Value> {
   private final Router router;

@@ -18,6 +18,7 @@ final class Kinds {
           new FeedLayout(),
           new TimerLayout(),
           new ReceiptLayout(),
+          new OwedErasures(),
           new IndexLayout());
 
   private static final @Nullable Kind[] BY_FIRST_BYTE = new Kind[1 << Byte.SIZE];

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class Leading {
   final KeyQueries keyQueries;
   final ShardTime time;
   final CopiedSettings copiedSettings;
+
+  /** Gives the way to call a shard, by its number. */
+  final IntFunction<ReplicaGroup> shards;
 
   /** False from the moment that this leader has resigned. */
   final BooleanSupplier isCurrent;
@@ -68,7 +73,9 @@ final class Leading {
       KeyQueries keyQueries,
       ShardTime time,
       CopiedSettings copiedSettings,
+      IntFunction<ReplicaGroup> shards,
       BooleanSupplier isCurrent) {
+    this.shards = shards;
     this.state = state;
     this.env = env;
     this.proposals = proposals;

@@ -4,7 +4,12 @@ import static dev.leasehold.server.store.HistoryCluster.setting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.History;
+import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import java.io.IOException;
@@ -111,6 +116,61 @@ class HistoryErasureTest extends ThreeShards {
     erased.join();
     assertThat(history.hasMoved(1)).isTrue();
     assertErased(b);
+  }
+
+  /** Erases as a member does, whose ledger begins a new life. Nobody takes the second step. */
+  private void eraseAndWalkAway(Key key) {
+    Ledger ledger = new Ledger();
+    ledger.erase(TestShards.START_MILLIS);
+    Commit.Write write =
+        ledger.seal(key, 1, 2, null, Value.ABSENT, 0).with(new Attachment.Records(List.of()));
+    assertThat(cluster.commit(new Commit(9, 1, 0, List.of(write))).join()).isTrue();
+  }
+
+  private int owed() {
+    return cluster.shards.stream()
+        .mapToInt(shard -> shard.count(OwedErasures.START, Kinds.END))
+        .sum();
+  }
+
+  @Test
+  void theNextLeaderFinishesAnErasureOnceEveryShardIsBack() {
+    keep();
+    history.write(1, "secret", a, b, c);
+    cluster.pass(1000);
+    other.pause();
+    eraseAndWalkAway(a);
+    cluster.pass(5000);
+    home.changeLeader(false);
+    assertThat(owed()).isOne();
+
+    other.resume();
+    cluster.pass(5000);
+
+    assertErased(b);
+    assertErased(c);
+    assertThat(owed()).isZero();
+  }
+
+  @Test
+  void anErasureThatIsOwedMovesWithItsKey() {
+    keep();
+    history.write(1, "secret", a, b, c);
+    cluster.pass(1000);
+    cluster.stop(EraseArguments.class::isInstance);
+    eraseAndWalkAway(a);
+    history.move(0, 1);
+    cluster.pass(3000);
+    assertThat(history.hasMoved(0)).isTrue();
+
+    assertThat(cluster.shards.get(1).count(OwedErasures.START, Kinds.END)).isOne();
+    home.pause();
+    cluster.resume();
+    cluster.pass(5000);
+
+    assertErased(b);
+    assertErased(c);
+    assertThat(owed()).isZero();
   }
 
   private void assertErased(Key partner) {

@@ -9,6 +9,9 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
@@ -175,6 +178,23 @@ class HistoryTest {
             SERVER.sql(
                 "select distinct concat(argument_bytes, argument_status) from leasehold.history"))
         .containsExactly("erased");
+  }
+
+  @Test
+  void theCommitThatErasesAKeyRemovesItsArgumentsAlsoFromRecordsThatItBrings() throws Exception {
+    TestMember member = withTrades(3);
+    member.claim("zed", 1).get();
+    Ledger ledger = new Ledger();
+    ledger.erase(4);
+    Commit.Write erasing =
+        ledger
+            .seal(TestMember.key("zed"), 1, 1, null, Value.ABSENT, 0)
+            .with(new Attachment.Records(List.of()));
+
+    assertThat(member.commit(trading(write("ada", 1, 2, "axe"), 1), erasing).get()).isTrue();
+
+    assertThat(SERVER.sql("select concat(argument_bytes, argument_status) from leasehold.history"))
+        .containsExactly("erased", "erased", "erased", "erased");
   }
 
   @Test
