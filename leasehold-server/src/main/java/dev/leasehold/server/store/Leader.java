@@ -132,6 +132,7 @@ final class Leader implements Leadership {
             this::query,
             time,
             copiedSettings,
+            handovers::peer,
             () -> leading);
     state.keepers.forEach(keeper -> keeper.lead(kinds));
     this.comparison = new ReplicaComparison(state.summary, log, proposals);

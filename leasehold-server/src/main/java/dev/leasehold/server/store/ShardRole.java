@@ -119,6 +119,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   private ShardState takeUpStorage() {
     ShardState stored = new ShardState(storage, founding, env, audit, storage.headBytes());
     stored.keepers.get(Archive.class).isReplayingEarlierLog = () -> !log.level().has(Level.V0_12);
+    stored.keepers.get(ErasureFinisher.class).isOn = () -> log.level().has(Level.V0_13);
     stored.cargo.areCommitsSlow = times::areCommitsSlow;
     stored.digest.onFound = this::report;
     return stored;
