@@ -59,9 +59,7 @@ class KotlinGame {
 
   /** Uses the compiler that building testing/compatibility puts in Maven's local repository. */
   private static Path jar(String name) throws IOException {
-    Path all = Path.of(".leasehold/repository/org/jetbrains");
-    if (!Files.exists(all))
-      all = Path.of(System.getProperty("user.home"), ".m2/repository/org/jetbrains");
+    Path all = Path.of(System.getenv("REPOSITORY"), "org/jetbrains");
     try (var files = Files.walk(all)) {
       Optional<Path> found =
           files.filter(file -> file.getFileName().toString().matches(name + ".*\\.jar")).findAny();
