@@ -76,7 +76,7 @@ public record Effect(
       int most = Math.min(Limits.MAX_VALUE_BYTES, Limits.MAX_TRANSACTION_BYTES / values.size());
       return text.size() <= most
           ? new Effect(Receipt.Outcome.REFUSED, values, text, null)
-          : failed("A refusal on these keys may hold at most " + most + " bytes", values);
+          : failed("A refusal may hold at most " + most + " bytes on these keys", values);
     } catch (Throwable e) {
       return new Effect(
           Receipt.Outcome.FAILED,
