@@ -13,6 +13,11 @@ interface Call {
    */
   CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room);
 
+  /** Returns how much memory making its answer is likely to take, or 0 if that is little. */
+  default long likelyCost() {
+    return 0;
+  }
+
   /** Whether it may change a key. Its answer must then never be replaced by a refusal. */
   default boolean writes() {
     return false;

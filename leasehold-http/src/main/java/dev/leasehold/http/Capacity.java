@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The limits that all of a server's connections share, and how much of them is in use. */
 final class Capacity {
@@ -30,6 +31,9 @@ final class Capacity {
   /** A body takes several times its size once it is parsed. */
   private static final int BODY_WEIGHT = 8;
 
+  /** What each element or field of some JSON takes as a node of a tree, and in its object. */
+  private static final int NODE_BYTES = 150;
+
   /** A watch is sure of its seat for so many times {@link #transfer}. */
   private static final int WATCH_TRANSFERS = 3;
 
@@ -44,8 +48,12 @@ final class Capacity {
 
   private record Wish(long size, Runnable granted) {}
 
-  /** The events that wait for room, in their order. */
-  private final Map<Room, Wish> wishes = new LinkedHashMap<>();
+  /** The part of {@link #bytes} that watches hold. */
+  private long eventBytes;
+
+  // Those that wait for room, in their order.
+  private final Map<Room, Wish> waitingEvents = new LinkedHashMap<>();
+  private final Map<Room, Wish> waitingRequests = new LinkedHashMap<>();
 
   Capacity(int maxConnections) {
     this(
@@ -70,45 +78,79 @@ final class Capacity {
     return bytes >= mostBytes;
   }
 
-  /** Events leave half of the room to requests, which cannot wait for it. */
-  private boolean hasRoomForEvents() {
-    return bytes < mostBytes / 2;
+  /** Returns about how much memory it takes to make a value of some JSON, or the reverse. */
+  static long costOf(byte[] json) {
+    if (json.length <= SMALL_BYTES) {
+      return 0;
+    }
+    long nodes = 0;
+    for (byte each : json) {
+      nodes += each == ',' ? 1 : 0;
+    }
+    return (long) json.length * BODY_WEIGHT + nodes * NODE_BYTES;
+  }
+
+  /** Events come first, and leave half of the room to requests. */
+  private boolean hasRoomFor(boolean isEvent) {
+    return !isFull() && (!isEvent || eventBytes < mostBytes / 2);
+  }
+
+  /** Reads can wait and bodies cannot, so reads share what events leave with bodies. */
+  private boolean mayReserve(boolean isEvent) {
+    return isEvent ? hasRoomFor(true) : bytes < mostBytes / 2 + eventBytes / 2;
   }
 
   private void grantWishes() {
     List<Runnable> granted = new ArrayList<>(0);
     synchronized (this) {
-      while (!wishes.isEmpty() && hasRoomForEvents()) {
-        Room first = wishes.keySet().iterator().next();
-        Wish wish = wishes.remove(first);
-        first.set(wish.size);
-        granted.add(wish.granted);
+      for (boolean areEvents : new boolean[] {true, false}) {
+        Map<Room, Wish> waiting = areEvents ? waitingEvents : waitingRequests;
+        while (!waiting.isEmpty() && mayReserve(areEvents)) {
+          Room first = waiting.keySet().iterator().next();
+          Wish wish = Objects.requireNonNull(waiting.remove(first));
+          first.set(wish.size);
+          granted.add(wish.granted);
+        }
       }
     }
     granted.forEach(Runnable::run);
   }
 
   /**
-   * What one connection holds of the memory: a body, an answer or an event. Large bytes are counted
-   * here by the thread that has made them, or dropped, before they wait in any queue.
+   * What one connection holds of the memory: a body, an answer, an event, or the room for making
+   * one. Work that is likely to be large reserves that before it starts. Large bytes are counted by
+   * the thread that has made them, or dropped, before they wait in any queue.
    */
   final class Room {
     private volatile long held;
+    private boolean isForEvents;
     private boolean isClosed;
+
+    /** Has it count as a watch's from now on. */
+    void keepForEvents() {
+      synchronized (Capacity.this) {
+        set(0);
+        isForEvents = true;
+      }
+    }
 
     /** Returns whether it now holds a body of this size, in place of what it held. */
     boolean tryHoldBody(long size) {
       return tryHold(size > SMALL_BYTES ? size * BODY_WEIGHT : 0);
     }
 
-    /** The same for an answer. A small one always fits. */
+    /** The same for any bytes. Few always fit, and so do fewer than it held. */
     boolean tryHold(long size) {
       if (size <= SMALL_BYTES) {
         clear();
         return true;
       }
       synchronized (Capacity.this) {
-        if (bytes - held >= mostBytes) {
+        boolean fits =
+            held > 0
+                ? size <= held || bytes - held < mostBytes
+                : hasRoomFor(isForEvents) && (!isForEvents || waitingEvents.isEmpty());
+        if (!fits) {
           return false;
         }
         set(size);
@@ -117,30 +159,50 @@ final class Capacity {
       return true;
     }
 
-    /** The same for an event, which takes no room that others are waiting for. */
-    boolean tryHoldEvent(long size) {
-      if (size <= Math.max(SMALL_BYTES, held)) {
-        return tryHold(size);
+    /** The same, but it keeps a larger reservation. */
+    boolean tryHoldAtLeast(long size) {
+      return size <= held || tryHold(size);
+    }
+
+    /** Returns whether it now holds the room for work of this cost, ahead of nobody who waits. */
+    boolean tryReserve(long cost) {
+      if (cost == 0 || held > 0) {
+        return true;
       }
       synchronized (Capacity.this) {
-        boolean fits = held > 0 || (wishes.isEmpty() && hasRoomForEvents());
-        if (fits && !isFull()) {
-          set(size);
-          return true;
+        boolean fits = mayReserve(isForEvents) && waiting().isEmpty();
+        if (fits) {
+          set(reserved(cost));
         }
-        return false;
+        return fits;
       }
     }
 
-    /** Runs a brief task, on any thread, once it holds the room for an event. */
-    void awaitRoomForEvent(long size, Runnable granted) {
+    /** Gives up what it holds. Runs a brief task, on any thread, once it has reserved that room. */
+    void await(long cost, Runnable granted) {
       synchronized (Capacity.this) {
         set(0);
         if (!isClosed) {
-          wishes.put(this, new Wish(size, granted));
+          waiting().put(this, new Wish(reserved(cost), granted));
         }
       }
       grantWishes();
+    }
+
+    /** Returns false if it was not waiting, or has just got its room. */
+    boolean stopWaiting() {
+      synchronized (Capacity.this) {
+        return waiting().remove(this) != null;
+      }
+    }
+
+    /** One piece of work must leave room for others, however large it is. */
+    private long reserved(long cost) {
+      return Math.min(cost, mostBytes / 4);
+    }
+
+    private Map<Room, Wish> waiting() {
+      return isForEvents ? waitingEvents : waitingRequests;
     }
 
     void clear() {
@@ -156,16 +218,17 @@ final class Capacity {
     void close() {
       synchronized (Capacity.this) {
         isClosed = true;
-        wishes.remove(this);
+        waiting().remove(this);
       }
       clear();
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // The caller has the lock.
     private void set(long size) {
-      long counted = isClosed ? 0 : size;
-      bytes += counted - held;
-      held = counted;
+      long change = (isClosed ? 0 : size) - held;
+      bytes += change;
+      eventBytes += isForEvents ? change : 0;
+      held += change;
     }
   }
 }

@@ -51,6 +51,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     HEAD,
     TOKEN,
     BODY,
+    /** For the memory that making its answer is likely to take. */
+    ROOM,
     ANSWER,
     /** For the client to take an answer. */
     DELIVERY,
@@ -80,7 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether the read from the socket that has brought the request's head is still going on. */
   private boolean isHeadFresh;
 
-  /** Whether bytes have come later than that, so that the token may have been withdrawn before. */
+  /** Whether the request has gone on later than that, when its token may have been withdrawn. */
   private boolean isBodyLate;
 
   private HttpRequest head;
@@ -172,6 +174,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (state == State.BODY) {
       turnAway(Fault.TOO_SLOW.because("A body has " + capacity.transfer.toSeconds() + " s"));
+    } else if (state == State.ROOM) {
+      if (room.stopWaiting()) {
+        state = State.ANSWER;
+        answer(Capacity.tooManyBytes().answer());
+      }
     } else {
       context.close();
     }
@@ -271,20 +278,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (content instanceof LastHttpContent) {
       byte[] whole = body.toByteArray();
       body = new ByteArrayOutputStream(0);
-      await(State.ANSWER, null);
-      CompletableFuture<Call> allowed =
-          isBodyLate
-              ? routes.admit(head, loop).thenApply(Routes.Admitted::call)
-              : CompletableFuture.completedFuture(call);
-      boolean writes = call.writes();
-      whenDone(
-          allowed
-              .thenComposeAsync(again -> again.start(whole, loop, room), loop)
-              .exceptionally(failure -> Problem.of(failure, !writes).answer())
-              .thenApply(answer -> held(answer, writes)),
-          (answer, failure) ->
-              answer(answer != null ? answer : Problem.of(failure, false).answer()));
+      if (!room.tryHold(Capacity.costOf(whole))) {
+        turnAway(Capacity.tooManyBytes());
+      } else if (room.tryReserve(call.likelyCost())) {
+        start(whole);
+      } else {
+        isBodyLate = true;
+        await(State.ROOM, capacity.transfer);
+        room.await(
+            call.likelyCost(), () -> context.executor().execute(() -> startIfWaiting(whole)));
+      }
     }
+  }
+
+  private void startIfWaiting(byte[] whole) {
+    if (state == State.ROOM) {
+      start(whole);
+    }
+  }
+
+  private void start(byte[] whole) {
+    await(State.ANSWER, null);
+    CompletableFuture<Call> allowed =
+        isBodyLate
+            ? routes.admit(head, loop).thenApply(Routes.Admitted::call)
+            : CompletableFuture.completedFuture(call);
+    boolean writes = call.writes();
+    whenDone(
+        allowed
+            .thenComposeAsync(again -> again.start(whole, loop, room), loop)
+            .exceptionally(failure -> Problem.of(failure, !writes).answer())
+            .thenApply(answer -> held(answer, writes)),
+        (answer, failure) -> answer(answer != null ? answer : Problem.of(failure, false).answer()));
   }
 
   /** Counts an answer, or returns a small one in its place. It runs where the answer was made. */
@@ -365,6 +390,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     events = watched;
     state = State.EVENTS;
+    room.keepForEvents();
     capacity.seats.watch(context.channel());
     // HTTP/1.0, which proxies often speak, has no chunks. The stream ends with the connection.
     HttpUtil.setTransferEncodingChunked(

@@ -6,6 +6,7 @@ import dev.leasehold.Leasehold;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -62,12 +63,22 @@ final class DeclaredVersions {
     ValueForm<?> form = served.form();
     var unused = isNamed(request, form);
     String table = served.table().name();
-    return (body, loop, room) ->
-        (!form.isVersioned() || noted.contains(table) || !isUpgraded.getAsBoolean()
+    return new Call() {
+      @Override
+      public CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room) {
+        CompletableFuture<Answer> answer =
+            !form.isVersioned() || noted.contains(table) || !isUpgraded.getAsBoolean()
                 ? read.start(body, loop, room)
                 : note(table, Long.parseLong(form.version))
-                    .thenComposeAsync(done -> read.start(body, loop, room), loop))
-            .thenApply(answer -> answer.with(HEADER, form.version));
+                    .thenComposeAsync(done -> read.start(body, loop, room), loop);
+        return answer.thenApply(made -> made.with(HEADER, form.version));
+      }
+
+      @Override
+      public long likelyCost() {
+        return form.likelyCost();
+      }
+    };
   }
 
   private CompletableFuture<?> note(String table, long version) {

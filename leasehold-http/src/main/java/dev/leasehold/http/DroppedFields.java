@@ -115,9 +115,10 @@ final class DroppedFields {
     }
     // Nothing lists its default, but the class has filled that in where the body lacks the field.
     Part filled = sent == null || sent.fields.containsKey(name) ? null : kept.at(sent.place);
-    return filled != null && filled.fields.containsKey(name)
-        ? !Objects.equals(content, filled.fields.get(name))
-        : field != null ? content != null : !Json.isEmpty(content);
+    if (filled != null && filled.fields.containsKey(name)) {
+      return !Objects.equals(content, filled.fields.get(name));
+    }
+    return field != null ? content != null : !Json.isEmpty(content);
   }
 
   /** An array is a row if the class makes it longer than the client has. */

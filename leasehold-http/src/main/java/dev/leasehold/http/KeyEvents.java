@@ -64,16 +64,30 @@ final class KeyEvents<V> {
     return watch
         .nextAsync()
         .orTimeout(QUIET_SECONDS, TimeUnit.SECONDS)
-        .handleAsync((value, failure) -> held(describe(value, failure), loop), workers.encoders)
+        .handle((value, failure) -> written(value, failure, loop))
         .thenCompose(bytes -> bytes);
   }
 
-  private CompletableFuture<ByteBuf> held(ByteBuf bytes, Executor loop) {
-    if (room.tryHoldEvent(bytes.readableBytes())) {
-      return CompletableFuture.completedFuture(bytes);
+  private CompletableFuture<ByteBuf> written(
+      @Nullable V value, @Nullable Throwable failure, Executor loop) {
+    long cost = value == null ? 0 : served.form().likelyCost();
+    if (!room.tryReserve(cost)) {
+      return onceThereIsRoom(cost, loop);
     }
+    return CompletableFuture.completedFuture(value)
+        .thenComposeAsync(state -> held(describe(state, failure), loop), workers.encoders);
+  }
+
+  private CompletableFuture<ByteBuf> held(ByteBuf bytes, Executor loop) {
+    int size = bytes.readableBytes();
+    return room.tryHold(size)
+        ? CompletableFuture.completedFuture(bytes)
+        : onceThereIsRoom(Math.max(size, served.form().likelyCost()), loop);
+  }
+
+  private CompletableFuture<ByteBuf> onceThereIsRoom(long cost, Executor loop) {
     CompletableFuture<@Nullable Void> granted = new CompletableFuture<>();
-    room.awaitRoomForEvent(bytes.readableBytes(), () -> granted.complete(null));
+    room.await(cost, () -> granted.complete(null));
     return granted.thenComposeAsync(unused -> watchAnew(loop), loop);
   }
 

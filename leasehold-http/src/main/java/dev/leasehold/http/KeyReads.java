@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyReads<V> {
   static final int MOST_KEYS = 1000;
 
-  /** So many are read at once, so that an answer that is too large is refused early. */
+  /** At most so many are read at once, so that an answer that is too large is refused early. */
   private static final int ROUND = 64;
 
   private final Catalog.Served<V> served;
@@ -83,10 +83,12 @@ final class KeyReads<V> {
       if (first >= keys.size() || refusal != null) {
         return CompletableFuture.completedFuture(answer());
       }
+      long fitting = Answer.MOST_BYTES / Math.max(1, served.form().likelyCost());
+      int count = (int) Math.max(1, Math.min(ROUND, fitting));
       CompletableFuture<?>[] round =
-          keys.stream().skip(first).limit(ROUND).map(this::read).toArray(CompletableFuture[]::new);
+          keys.stream().skip(first).limit(count).map(this::read).toArray(CompletableFuture[]::new);
       return CompletableFuture.allOf(round)
-          .thenComposeAsync(unused -> readFrom(first + ROUND), workers.encoders);
+          .thenComposeAsync(unused -> readFrom(first + count), workers.callers);
     }
 
     private CompletableFuture<?> read(String key) {
@@ -109,7 +111,7 @@ final class KeyReads<V> {
       bytes += json.length;
       if (bytes > Answer.MOST_BYTES) {
         refusal = Fault.TOO_LARGE.because("The values pass 16 MiB. Ask for fewer keys");
-      } else if (!room.tryHold(bytes)) {
+      } else if (!room.tryHoldAtLeast(bytes)) {
         refusal = Capacity.tooManyBytes();
       } else {
         found.put(key, new Json.Written(json));

@@ -174,13 +174,13 @@ final class Layout {
     return true;
   }
 
-  /** Whether some names lack a field whose default is not always the same. */
-  boolean variesWithout(Set<String> names) {
+  /** Whether an object has nothing, or null, for a field whose default is not always the same. */
+  boolean variesFor(Map<String, @Nullable Object> sent) {
     return fields.values().stream()
         .anyMatch(
             field ->
                 field.missing != null
-                    && !names.contains(field.name)
+                    && sent.get(field.name) == null
                     && field.missing.initialJson().equals(FieldDefault.VARIES));
   }
 

@@ -50,8 +50,10 @@ import org.slf4j.Logger;
  *       shown none may take the free places, or 256, and past that the oldest of them is closed.
  *   <li>From Netty 4.1.138 and 4.2.18 on, a connection with over 128 pipelined requests is closed.
  *   <li>Bodies and answers over 16 KiB may together take a sixteenth of the heap, or 64 MiB if that
- *       is more (429). A body counts eight times. A watch's events wait while half of that is
- *       taken. A procedure's result that finds no room is left to a retry (504).
+ *       is more (429). A body counts eight times, and more if it has many fields. A read in a table
+ *       whose recent values were over 64 KiB first waits up to 10 s for room. A watch's events wait
+ *       while half of that is taken. A procedure's result that finds no room is left to a retry
+ *       (504).
  *   <li>A client has 10 s for its first headers, for each body (408) and to take each answer, and
  *       75 s between requests. Its connection is then closed.
  *   <li>A cluster's tokens and their rights may take 64 KiB, which is about 300 tokens.

@@ -46,6 +46,11 @@ record ProcedureCall<A, R>(
   }
 
   @Override
+  public long likelyCost() {
+    return offered.result().likelyCost();
+  }
+
+  @Override
   public boolean writes() {
     return true;
   }
@@ -90,9 +95,7 @@ record ProcedureCall<A, R>(
   }
 
   private Answer applied(@Nullable R result) {
-    return Answer.of(
-        Json.object(
-            "result", result == null ? null : new Json.Written(offered.result().json(result))));
+    return Answer.of(Json.object("result", offered.result().show(result)));
   }
 
   private List<Named> keysIn(@Nullable Object tree) {

@@ -57,8 +57,8 @@ final class ValueForm<V> {
   /** The codec of what clients see. */
   private final Codec<V> shown;
 
-  /** Whether a client has been shown one. */
-  private volatile boolean hasLargeValues;
+  /** It rises at once and falls slowly. Races only make it a worse guess. */
+  private volatile long likelyCost;
 
   @SuppressWarnings("unchecked") // Each scalar's codec is filed with its own class.
   ValueForm(Codec<V> codec) {
@@ -83,9 +83,9 @@ final class ValueForm<V> {
     return codec.kind().equals(JsonCodec.KIND);
   }
 
-  /** Returns a value as a tree for a client. */
-  @Nullable Object show(@Nullable V value) {
-    return value == null ? null : treeFor(encode(value));
+  /** Returns a value as a part of a tree for a client. */
+  Json.@Nullable Written show(@Nullable V value) {
+    return value == null ? null : new Json.Written(json(value));
   }
 
   private @Nullable Object treeFor(byte[] encoded) {
@@ -94,16 +94,20 @@ final class ValueForm<V> {
         : WideNumbers.outward(Json.parse(encoded), layout);
   }
 
-  /** Returns the same, written out. */
+  /** Returns a value as JSON for a client. */
   byte[] json(@Nullable V value) {
     if (value == null) {
       return Json.write(null);
     }
     byte[] bytes = encode(value);
-    if (bytes.length <= LARGE_BYTES) {
+    long cost = bytes.length <= LARGE_BYTES ? 0 : Capacity.costOf(bytes);
+    long faded = likelyCost - likelyCost / 8;
+    if (cost > 0 || faded > 0) {
+      likelyCost = Math.max(cost, faded > LARGE_BYTES ? faded : 0);
+    }
+    if (cost == 0) {
       return Json.write(treeFor(bytes));
     }
-    hasLargeValues = true;
     int size = Math.min(bytes.length, Limits.MAX_VALUE_BYTES);
     LARGE_TREES.acquireUninterruptibly(size);
     try {
@@ -113,8 +117,9 @@ final class ValueForm<V> {
     }
   }
 
-  boolean hasLargeValues() {
-    return hasLargeValues;
+  /** Returns the memory that writing its next value may take, or 0 if recent ones were small. */
+  long likelyCost() {
+    return likelyCost;
   }
 
   /** Returns a tree for stored bytes, or null unless this build can read all of them. */
@@ -191,12 +196,20 @@ final class ValueForm<V> {
    * Otherwise it returns null.
    */
   @Nullable String digestIfUnsteady(Received<V> received) {
-    return received.mayLeaveOut
-            && layout != null
-            && new Parts(received.tree, layout)
-                .all.stream().anyMatch(part -> part.layout.variesWithout(part.fields.keySet()))
-        ? TokenList.sha256(Json.writeSorted(received.tree))
-        : null;
+    if (layout == null) {
+      return null;
+    }
+    var search =
+        new Walk() {
+          boolean varies;
+
+          @Override
+          void object(Map<String, @Nullable Object> fields, Layout holder) {
+            varies = varies || holder.variesFor(fields);
+          }
+        };
+    search.through(received.tree, layout);
+    return search.varies ? TokenList.sha256(Json.writeSorted(received.tree)) : null;
   }
 
   /** Returns the fields that a value has, or null if its codec does not show them. */

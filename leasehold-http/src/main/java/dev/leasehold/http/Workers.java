@@ -50,7 +50,7 @@ final class Workers implements AutoCloseable {
 
   /** Returns where to write such values as JSON, given the connection's own thread. */
   Executor forValuesOf(ValueForm<?> form, Executor loop) {
-    return task -> (form.hasLargeValues() ? encoders : loop).execute(task);
+    return task -> (form.likelyCost() > 0 ? encoders : loop).execute(task);
   }
 
   @Override

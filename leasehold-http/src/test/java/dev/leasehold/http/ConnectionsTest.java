@@ -290,6 +290,31 @@ class ConnectionsTest {
   }
 
   @Test
+  void aReadThatIsLikelyToBeLargeWaitsForRoomBeforeItStarts() throws Exception {
+    Table<Save> saves = game.member.table("save", Codecs.json(Save.class));
+    saves.put("large", new Save("x".repeat(100_000)));
+    game.notes.put("medium", "x".repeat(20_000));
+    int port = serve(100, Duration.ofMinutes(10), 1 << 20).port();
+    Client client = new Client(port, game.tokens.add("support", "read:save", "read:note"));
+    client.get("save/large").is(200);
+
+    CompletableFuture<Reply> read;
+    try (Socket unused =
+        send(client, head("PUT", "n", "Content-Length: 500000") + "x".repeat(1 << 17))) {
+      while (client.get("note/medium").status() != 429) {
+        Thread.onSpinWait();
+      }
+      Save.DECODED.set(0);
+      read =
+          CompletableFuture.supplyAsync(
+              () -> client.get("save/large"), task -> new Thread(task).start());
+      Thread.sleep(500);
+      assertThat(Save.DECODED).hasValue(0);
+    }
+    read.join().is(200);
+  }
+
+  @Test
   void largeBodiesShareABudgetThatSmallCallsPass() throws IOException {
     Client client = serve(100, Duration.ofMinutes(1), 1 << 20);
     String large = "'" + "x".repeat(20_000) + "'";

@@ -67,6 +67,11 @@ class OnceTest {
     String first = shop.run(key, "buy", "{'price':30}", "gold/a").is(200).text();
     assertThat(shop.run(key, "buy", "{'price':'30'}", "gold/a").is(200).text()).isEqualTo(first);
     shop.run(key, "buy", "{'price':31}", "gold/a").is(422, "idempotency-key-reused");
+
+    key = newKey();
+    String unset = "{'price':30,'receipt':null}";
+    first = shop.run(key, "buy", unset, "gold/a").is(200).text();
+    assertThat(shop.run(key, "buy", unset, "gold/a").is(200).text()).isEqualTo(first);
   }
 
   @Test
