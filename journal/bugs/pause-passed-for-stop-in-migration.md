@@ -8,6 +8,8 @@
 
 **Fix.** A sweep's writes do nothing once the lease under which it last read the entry has lapsed. A command that finds itself overtaken, and a member that finds a switch which has not waited for it, record that their version may be stored. A migration that is still under way then sweeps again. A member that cannot share the new version is not live, and `problems()` says why. That now includes one whose codec is not JSON, which reads its entry again under each new lease.
 
+My first fix took an entry that had come back from an old disk for a switch, and so ended a sound member. Such an entry now changes nothing for good.
+
 **Cost.** The member does not know whether it has written anything, so the operator must run `migrate` again before a build without the migration can start.
 
 **What is left.** A process that is killed between its waking and that record leaves its last writes unrecorded. They are never misread. Closing that needs the store to reject a commit by its version.

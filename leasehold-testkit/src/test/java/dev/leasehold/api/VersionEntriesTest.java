@@ -16,6 +16,8 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
+import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.internal.api.ToolAccess;
 import dev.leasehold.internal.migrate.ClusterAccess;
 import dev.leasehold.internal.migrate.Migrator;
@@ -134,6 +136,38 @@ class VersionEntriesTest {
     }
 
     assertThatThrownBy(() -> swapped.get("ada")).hasMessageContaining("$.wallet[0]");
+  }
+
+  @Test
+  void anEntryFromAnOldDiskCostsNoMemberItsTable() throws Exception {
+    storeWithoutVersions();
+    byte[] older = entries.get("player");
+    member().table("player", both(Player.class));
+    cluster.migrate("player", 1);
+    Leasehold later = member();
+    Table<Player> players = later.table("player", only1(Player.class));
+    byte[] newer = entries.get("player");
+    EntryCopies.namesOf("player").forEach(copy -> entries.put(copy, older));
+
+    entries.put("player", older);
+    while (canWrite(players)) {
+      Thread.sleep(20);
+    }
+    entries.put("player", newer);
+
+    assertThat(later.isLive()).isTrue();
+    while (!canWrite(players)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static boolean canWrite(Table<Player> players) {
+    try {
+      players.put("ada", ADA);
+      return true;
+    } catch (CodecException | UpdateFailedException refused) {
+      return false;
+    }
   }
 
   private CompletableFuture<?> migrate(Leasehold tool, int version, Consumer<String> progress) {

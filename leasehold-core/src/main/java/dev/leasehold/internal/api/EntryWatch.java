@@ -10,6 +10,7 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.Versions;
 import dev.leasehold.internal.watch.FoundState;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.internal.wire.Level;
@@ -50,6 +51,11 @@ abstract class EntryWatch implements Watcher {
   private int writtenVersion;
 
   private @Nullable Lease lease;
+
+  private long changes;
+
+  /** Whether the entry has come from an old disk. That is no switch, and a copy may yet mend it. */
+  boolean hasGoneBack;
 
   EntryWatch(Gate gate, Subject subject, CompletableFuture<Optional<String>> verdict) {
     this.gate = gate;
@@ -98,12 +104,16 @@ abstract class EntryWatch implements Watcher {
   }
 
   /** A migration has waited for this member only if it has had one lease since its last read. */
-  private void noteSwitch(int written) {
+  private void noteSwitch(Versions versions) {
+    int written = versions.written();
+    hasGoneBack = versions.changes() < changes || (hasGoneBack && versions.changes() == changes);
+    changes = versions.changes();
     Context context = gate.entrance.router().context;
     Lease now = context.joined() ? context.incarnation().lease() : null;
     Lease held = now != null && now.leftNanos(gate.clock) > 0 ? now : null;
     if (verdict.isDone()
         && !isRefused()
+        && !hasGoneBack
         && written != writtenVersion
         && (held == null || !held.equals(lease))) {
       MissedSwitch.record(gate, subject, writtenVersion);
@@ -178,7 +188,7 @@ abstract class EntryWatch implements Watcher {
     }
     try {
       SchemaEntry entry = SchemaEntry.of(stored);
-      noteSwitch(entry.versions().written());
+      noteSwitch(entry.versions());
       learnt(entry);
       if (!isRefused() && !writing) {
         join(entry, stored);

@@ -10,6 +10,7 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.StoredFields;
 import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.schema.VersionEntries;
+import dev.leasehold.internal.version.OpenVersions;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.version.Versions;
@@ -46,12 +47,16 @@ final class VersionWatch extends EntryWatch {
     this.use = use;
     build = new VersionEntries(use.subject, use.codec, this::isCurrent);
     isTable = use.subject.kind() == Subject.Kind.TABLE;
-    var unused = verdict.thenAccept(refusal -> refusal.ifPresent(reason -> stop()));
+    OpenVersions open = gate.entrance.keys().schemas.versions;
+    var unused =
+        verdict.thenAccept(
+            refusal ->
+                refusal.ifPresentOrElse(reason -> stop(), () -> open.afterEachJoin(this::reread)));
   }
 
   @Override
   void learnt(SchemaEntry entry) {
-    if (verdict.isDone() && !stillFits(entry)) {
+    if (verdict.isDone() && !hasGoneBack && !stillFits(entry)) {
       return;
     } else if (build.isMissingIn(entry.versions())
         && !Objects.equals(use.written(), entry.versions().written())) {

@@ -93,6 +93,26 @@ class ValueClassesTest {
     open(entry, next, Migration.of(1, first, next, player -> null));
   }
 
+  record Levelled(String name, int level) {}
+
+  @Test
+  void knownIssueAFunctionThatAlsoMovesTheFieldGetsItsBits() throws Exception {
+    Object sample = sample("UByte", "200u");
+    @SuppressWarnings("unchecked")
+    JsonCodec<Object> first = (JsonCodec<Object>) Codecs.json(sample.getClass());
+    Migration moving =
+        Migration.json(
+            1,
+            json -> json.set("level", json.remove("part")),
+            json -> json.set("part", json.remove("level")));
+    Codec<Levelled> next = Codecs.json(Levelled.class);
+    open(new TableSchema("t", first).addedTo(SchemaEntry.NONE), next, moving);
+
+    assertThat(Codecs.versioned(next, moving).decode(first.encode(sample)).level)
+        .as("If it is 200, take it off the known issues")
+        .isEqualTo(-56);
+  }
+
   private static void open(SchemaEntry entry, Codec<?> codec, Migration step) {
     VersionedCodec<?> versioned = (VersionedCodec<?>) Codecs.versioned(codec, step);
     new VersionEntries(Subject.table("t"), versioned, () -> true).requireSamePackings(entry);
