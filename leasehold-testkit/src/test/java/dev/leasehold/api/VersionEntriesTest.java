@@ -8,12 +8,14 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
+import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.UpdateFailedException;
@@ -27,6 +29,7 @@ import dev.leasehold.internal.version.Subject;
 import dev.leasehold.testkit.EmbeddedCluster;
 import dev.leasehold.testkit.Fault;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -168,6 +171,34 @@ class VersionEntriesTest {
     } catch (CodecException | UpdateFailedException refused) {
       return false;
     }
+  }
+
+  private static <R> Command<String, Void, R> give(Codec<R> codec, R result) {
+    return new Command<>(
+        "give",
+        1,
+        Codecs.none(),
+        codec,
+        (cell, none) -> {
+          cell.set("given");
+          return result;
+        });
+  }
+
+  @Test
+  void aRetryIsNotToldAResultThatItsBuildWouldMisread() {
+    RequestId id = RequestId.of("give", Instant.now());
+    var first = give(only1(Player.class), ADA);
+    var swapped = give(only1(Swapped.class), new Swapped(new SwappedWallet(0, 0)));
+    var later =
+        give(Codecs.versioned(Codecs.json(Player.class), Migration.json(2, json -> {})), ADA);
+    member().table("desk", Codecs.string()).apply("a", first, null, id);
+    Table<String> desk = member().table("desk", Codecs.string());
+
+    assertThatThrownBy(() -> desk.apply("a", swapped, null, id))
+        .isInstanceOf(AlreadyAppliedException.class);
+    assertThat(desk.apply("a", first, null, id)).isEqualTo(ADA);
+    assertThat(desk.apply("a", later, null, id)).isEqualTo(ADA);
   }
 
   private CompletableFuture<?> migrate(Leasehold tool, int version, Consumer<String> progress) {
