@@ -11,15 +11,15 @@
 | Values are rewritten so that every field is stored | An old build drops the field again with its next write |
 | **The definition holds what a build's class says, in its name** | A setting already travels with moves and backups. A new name is a new index, so the build in the background, the stamp on PostgreSQL and the drop needed no new code, and neither store changed |
 
-Only the last was built. A field's type comes from a sample that the codec writes, so a mapper that stores an `Instant` as a number gets a number. Defaults are kept for each subtype, since a subtype without the field must stay out.
+Only the last was built. A field's type comes from a sample that the codec writes, so a mapper that stores an `Instant` as a number gets a number. The default that most subtypes have is stated once, and then the exceptions, since a subtype without the field must stay out.
 
 **Entries of ordinary values kept their bytes,** and a cursor is marked by the index's fields alone. So a cursor goes on across a rebuild.
 
 ## Which definition a build uses
 
-If each build had its very own definition and dropped the others, a rolling deploy would rebuild the index with each restart. So definitions are *joined*. A build takes a stored one that says all that it would, and otherwise has the union built. Builds that list the same settings choose the same one.
+A build uses only a definition that says just what its class would, of each field that it has. If the store has none, the member has it built. Once that is ready, the member asks the fleet which definitions the running classes need, and drops the others. While one is still needed it asks again, after 30 s and then ever less often. A tool uses the definition of the running builds.
 
-Two builds without a declared version may have different defaults only if no value lacks the field, so either's will do. Builds of different versions that disagree keep one definition each, and the older one is dropped once no older value is left.
+**The first design was wrong.** To need no such census, it *joined* definitions: a build took a stored one that said all that it would, and otherwise had the union built. It assumed that builds of one version differ in a default only while no value lacks the field, and that an alias never does harm. Within a quarter of an hour, a model-run test showed [four ways](../bugs/joined-definitions.md) in which a definition outlived the class that it was true of. The [patch](../attempts/joined-index-definitions.patch) has it.
 
 A member may create a definition just as a user drops the index. So the settings of a user's calls are marked. The member lists the settings again afterwards, and takes its own back if a user has dropped the index and not created it again.
 
@@ -35,5 +35,7 @@ The store cannot run the function up, and only running it shows whether it touch
 | Each member checks the whole table before it answers | With 400 members and ten million keys, that is four billion values. An old build's later writes would still pass |
 | Try the functions on made-up values | One without a way down has no input, and a function may refuse such values |
 | **Try them on stored values, at a bounded rate** | It finds at once a function that changes all values or many, as a new unit or a move does. It can be late for one that changes few |
+
+The sampling's [first form](../bugs/index-check-of-migrations.md) took converted values for proof. A value that is converted already is now taken down again and tried, so every page shows what the function does. A rule with no sampling would need the user to declare which fields a migration changes, or a full pass in each member.
 
 A ranking has the class in its own process, so it converts each older value, and is exact.

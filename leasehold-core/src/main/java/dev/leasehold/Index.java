@@ -34,8 +34,9 @@ import java.util.List;
  *   <li>Keys whose fields are all equal sort by their names.
  * </ul>
  *
- * <p>The store cannot run a migration's functions. If one changes an indexed field, queries throw
- * {@link IllegalStateException} until all values have been converted.
+ * <p>The store can run neither a migration's functions nor the class's own code. If one of those
+ * changes an indexed field of a stored value, queries throw {@link IllegalStateException} until
+ * such values have been converted or written again.
  *
  * <p>The index itself is the query for all of its keys. It is cheap to make, and thread-safe.
  */
