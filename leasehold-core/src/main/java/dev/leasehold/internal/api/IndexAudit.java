@@ -1,5 +1,9 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.migrate.Converters;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.Index;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.index.Definition;
@@ -35,7 +39,9 @@ public final class IndexAudit {
 
   private final TableIndex<?> source;
   private final Definition index;
+  private final Definition ofClass;
   private final EntryMaker maker;
+  private final Converters converters;
   private final Set<String> wrong = new TreeSet<>();
   private final Set<String> misread = new TreeSet<>();
 
@@ -48,8 +54,17 @@ public final class IndexAudit {
   public IndexAudit(Index<?> audited) {
     source = (TableIndex<?>) audited;
     index = source.inUse();
-    Definition ofClass = source.ofClass();
-    maker = new EntryMaker(List.of(index, ofClass.isTyped() ? ofClass : index));
+    // Of the builds that use this definition, the newest may have a migration to try.
+    List<Definition> typed = source.ofClasses().stream().filter(Definition::isTyped).toList();
+    ofClass =
+        typed.stream()
+            .filter(each -> each.fields().equals(index.fields()))
+            .reduce((earlier, later) -> later)
+            .orElse(typed.isEmpty() ? index : typed.get(0));
+    maker = new EntryMaker(List.of(index, ofClass));
+    converters =
+        new Converters(
+            new ToolAccess(List.of(source.gate)), Subject.table(index.table()), ofClass.version());
     classes = RepairCheck.of(new BlockingTable<>(source.gate, source.calls));
   }
 
@@ -74,7 +89,7 @@ public final class IndexAudit {
             .map(item -> ExpiryHeader.strip(Objects.requireNonNull(item.row().value())))
             .toList();
     try {
-      List<Conversion> written = classes == null ? List.of() : classes.asWritten(stored, false);
+      List<Conversion> written = classes == null ? List.of() : decoded(classes, stored);
       for (int i = 0; i < written.size() && misread.size() < MOST_WRONG; i++) {
         byte[] shown = written.get(i).bytes();
         if (shown != null
@@ -84,6 +99,21 @@ public final class IndexAudit {
       }
     } catch (NotAppliedException noMemberAnswers) {
       classes = null;
+    }
+  }
+
+  private List<Conversion> decoded(RepairCheck members, List<byte[]> stored) {
+    boolean isTool = !source.open.wanted.isTyped();
+    return isTool && stored.stream().anyMatch(this::isOlder)
+        ? converters.convertOrExplain(stored)
+        : members.asWritten(stored, false);
+  }
+
+  private boolean isOlder(byte[] stored) {
+    try {
+      return VersionMark.versionOfAny(stored) < ofClass.version();
+    } catch (CodecException brokenMark) {
+      return false;
     }
   }
 

@@ -106,7 +106,9 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     }
     // One that stands is sent again, since its answer shows that the coordinator has a copy.
     HistorySetting on =
-        standing.isEmpty() ? Definition.toggled(ofClass().in(all)) : standing.get(0);
+        standing.isEmpty()
+            ? Definition.toggled(ofClasses().stream().findFirst().orElse(index).in(all))
+            : standing.get(0);
     var unused = send.apply(Definition.byUser(on));
     open.forget();
     long deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
@@ -120,12 +122,14 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     }
   }
 
-  /** Returns the definition that the table's class gives. A tool asks the members that have one. */
-  Definition ofClass() {
-    if (open.wanted.isTyped() || !gate.entrance.keys().clusterLevel.has(Level.V0_13)) {
-      return open.creatable();
-    }
-    return new IndexBuilds(gate).await(index).wanted().stream().findFirst().orElse(index);
+  /**
+   * Returns the definitions that the table's classes give, the earliest version's first. A tool
+   * asks the members that have one.
+   */
+  List<Definition> ofClasses() {
+    return open.wanted.isTyped() || !gate.entrance.keys().clusterLevel.has(Level.V0_13)
+        ? List.of(open.creatable())
+        : new IndexBuilds(gate).await(index).wanted();
   }
 
   /** Returns the definition that answers its queries now. */

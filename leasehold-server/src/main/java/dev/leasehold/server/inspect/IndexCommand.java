@@ -82,7 +82,7 @@ public final class IndexCommand extends MemberCommand {
       if (!wrong.isEmpty()) {
         terminal.line("Drop it and create it again.");
       } else if (!misread.isEmpty()) {
-        terminal.line("Have your service write those keys again.");
+        terminal.line("Finish any migration, or have your service write those keys again.");
       } else {
         terminal.line("It agrees with the table.");
       }

@@ -1,5 +1,7 @@
 package dev.leasehold.server.inspect;
 
+import java.util.Map;
+import dev.leasehold.Migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -104,6 +106,28 @@ class IndexCommandsTest {
     assertThat(verified.out())
         .contains("sale/old is not in it as your class reads it")
         .doesNotContain("sale/new");
+  }
+
+  @Test
+  void verifyNamesTheOneKeyThatAPendingMigrationChanges() {
+    try (Leasehold old = cluster.member(builder -> builder)) {
+      old.table("sale", Codecs.json(OldSale.class))
+          .putAll(Map.of("usual", new OldSale(5), "free", new OldSale(0)));
+    }
+    Migration marksFree =
+        Migration.json(
+            1,
+            sale -> sale.put("price", sale.get("price").asLong() == 0 ? -1 : sale.get("price").asLong()),
+            sale -> sale.put("price", Math.max(0, sale.get("price").asLong())));
+    cluster
+        .member(builder -> builder)
+        .table("sale", Codecs.versioned(Codecs.json(OldSale.class), marksFree))
+        .index("price")
+        .create();
+
+    assertThat(cluster.run("index", "sale", "--verify", "price").out())
+        .contains("sale/free is not in it as your class reads it")
+        .doesNotContain("sale/usual");
   }
 
   @Test
