@@ -313,6 +313,42 @@ class IndexTypesTest {
     assertThat(runs).hasValueBetween(1, 10);
   }
 
+  private static void expectedToFail(String promise, boolean holds) {
+    assertThat(holds).as("This now holds, so take it off the known issues: " + promise).isFalse();
+  }
+
+  private static boolean findsOrFails(Query<?> query) {
+    return query.keysAsync(null, 1).handle((page, failure) -> page == null || !page.items().isEmpty()).join();
+  }
+
+  @Test
+  void aMigrationThatChangesOneValueOfALargeTable() {
+    try (Leasehold old = member()) {
+      Table<Veteran> players = old.table("player", Codecs.json(Veteran.class));
+      players.putAll(IntStream.range(0, 1500).boxed().collect(toMap(i -> "k" + i, i -> new Veteran(1))));
+      Page<String> page = players.keys("", players.keys("", null, 1200).next(), 1);
+      players.put(page.items().get(0), new Veteran(0));
+    }
+    Migration marksNovices =
+        Migration.json(
+            1,
+            json -> json.put("level", json.get("level").asLong() == 0 ? -1 : 1),
+            json -> json.put("level", Math.max(0, json.get("level").asLong())));
+    Table<Veteran> players =
+        member().table("player", Codecs.versioned(Codecs.json(Veteran.class), marksNovices));
+
+    expectedToFail("the first query notices it", findsOrFails(players.index("level").create().where(-1)));
+  }
+
+  @Test
+  void aQueryOfAProcessWithoutTheClassWhileAMigrationMovesItsField() {
+    Table<String> raw = member().table("purse", TEXT);
+    raw.put("ada", "{'level':1}");
+    member().table("purse", purses(true)).index("coins").create();
+
+    expectedToFail("it finds the key, or fails", findsOrFails(raw.index("coins").where(1)));
+  }
+
   record Stamped(long level, UUID badge) {
     Stamped {
       badge = badge == null ? UUID.randomUUID() : badge;

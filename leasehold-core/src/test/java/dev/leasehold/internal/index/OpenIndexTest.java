@@ -116,6 +116,29 @@ class OpenIndexTest {
         .containsExactly(UNTYPED.name(), UNTYPED.name(), UNTYPED.name(), index.wanted.name());
   }
 
+  private static void expectedToFail(String promise, boolean holds) {
+    assertThat(holds).as("This now holds, so take it off the known issues: " + promise).isFalse();
+  }
+
+  @Test
+  void aQueryDuringARebuild() {
+    takesTypes = true;
+    query();
+
+    expectedToFail("no earlier definition answers it", !answeredBy.contains(UNTYPED.name()));
+  }
+
+  @Test
+  void aMemberThatDiesAsItBeginsARebuildOfAnIndexThatIsBeingDropped() {
+    takesTypes = true;
+    index.tend(store);
+    calls.remove().run();
+    set(Definition.byUser(Definition.toggled(settings.get(UNTYPED.name()))));
+    calls.remove().run();
+
+    expectedToFail("the index stays dropped", standing().isEmpty());
+  }
+
   record OtherLot(String price) {}
 
   @Test
