@@ -318,14 +318,18 @@ class IndexTypesTest {
   }
 
   private static boolean findsOrFails(Query<?> query) {
-    return query.keysAsync(null, 1).handle((page, failure) -> page == null || !page.items().isEmpty()).join();
+    return query
+        .keysAsync(null, 1)
+        .handle((page, failure) -> page == null || !page.items().isEmpty())
+        .join();
   }
 
   @Test
   void aMigrationThatChangesOneValueOfALargeTable() {
     try (Leasehold old = member()) {
       Table<Veteran> players = old.table("player", Codecs.json(Veteran.class));
-      players.putAll(IntStream.range(0, 1500).boxed().collect(toMap(i -> "k" + i, i -> new Veteran(1))));
+      players.putAll(
+          IntStream.range(0, 1500).boxed().collect(toMap(i -> "k" + i, i -> new Veteran(1))));
       Page<String> page = players.keys("", players.keys("", null, 1200).next(), 1);
       players.put(page.items().get(0), new Veteran(0));
     }
@@ -337,7 +341,8 @@ class IndexTypesTest {
     Table<Veteran> players =
         member().table("player", Codecs.versioned(Codecs.json(Veteran.class), marksNovices));
 
-    expectedToFail("the first query notices it", findsOrFails(players.index("level").create().where(-1)));
+    expectedToFail(
+        "the first query notices it", findsOrFails(players.index("level").create().where(-1)));
   }
 
   @Test

@@ -1,16 +1,16 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.migrate.Converters;
-import dev.leasehold.internal.version.Subject;
-import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.Index;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.EntryMaker;
 import dev.leasehold.internal.index.Selection;
+import dev.leasehold.internal.migrate.Converters;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;

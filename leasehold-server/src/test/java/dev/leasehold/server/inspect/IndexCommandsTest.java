@@ -1,13 +1,12 @@
 package dev.leasehold.server.inspect;
 
-import java.util.Map;
-import dev.leasehold.Migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codecs;
 import dev.leasehold.Index;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Migration;
 import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
@@ -22,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -117,7 +117,9 @@ class IndexCommandsTest {
     Migration marksFree =
         Migration.json(
             1,
-            sale -> sale.put("price", sale.get("price").asLong() == 0 ? -1 : sale.get("price").asLong()),
+            sale ->
+                sale.put(
+                    "price", sale.get("price").asLong() == 0 ? -1 : sale.get("price").asLong()),
             sale -> sale.put("price", Math.max(0, sale.get("price").asLong())));
     cluster
         .member(builder -> builder)
