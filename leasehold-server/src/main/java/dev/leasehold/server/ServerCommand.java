@@ -137,9 +137,12 @@ final class ServerCommand implements Callable<Integer> {
     Throwable cause = failure.join();
     LoggerFactory.getLogger(Server.class).error("This server has failed", cause);
     System.err.println("error: this server stops: " + Main.describe(cause));
-    prepareForExit();
-    // No clean stop: it would need the disk or the role that has just failed.
-    Runtime.getRuntime().halt(1);
+    try {
+      prepareForExit();
+    } finally {
+      // No clean stop: it would need the disk or the role that has just failed.
+      Runtime.getRuntime().halt(1);
+    }
     return 1;
   }
 }

@@ -1,6 +1,8 @@
 package dev.leasehold.server.store;
 
+import java.io.IOException;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
@@ -21,7 +23,7 @@ public final class OpenDatabases {
   /** Databases open and close side by side, but not while their work is being ended. */
   private static final StampedLock CHANGES = new StampedLock();
 
-  private static volatile boolean isEnding;
+  private static boolean isEnding;
 
   private OpenDatabases() {}
 
@@ -54,20 +56,33 @@ public final class OpenDatabases {
   }
 
   /**
-   * Calls off all flushes and compactions, and waits until they have ended. It needs no new thread,
-   * since a lack of those may be why the process ends.
+   * Calls off all flushes and compactions, and waits until they have ended. If the disk holds one
+   * up, no exit could end, so it kills the process.
    */
   public static void prepareForExit() {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    var unused =
+        ended
+            .completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS)
+            .thenAccept(
+                inTime -> {
+                  if (!inTime) {
+                    killProcess();
+                  }
+                });
+    long stamp = CHANGES.writeLock();
     isEnding = true;
+    OPEN.forEach(database -> database.cancelAllBackgroundWork(true));
+    CHANGES.unlockWrite(stamp);
+    ended.complete(true);
+  }
+
+  /** Java has no way to end its own process that skips the exit handlers. */
+  private static void killProcess() {
     try {
-      // A database that hangs as it opens or closes must not keep the process.
-      long stamp = CHANGES.tryWriteLock(PATIENCE_SECONDS, TimeUnit.SECONDS);
-      if (stamp != 0) {
-        OPEN.forEach(database -> database.cancelAllBackgroundWork(true));
-        CHANGES.unlockWrite(stamp);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      new ProcessBuilder("sh", "-c", "kill -KILL " + ProcessHandle.current().pid()).start();
+    } catch (IOException e) {
+      Runtime.getRuntime().halt(1);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -132,9 +133,12 @@ final class ShardCargo implements Cargo {
   @Override
   public byte[] definitions() {
     List<TableHistory> indexes = state.summary.history.indexes();
+    // Those that have been dropped can be many, and go with the floors.
+    List<TableHistory> existing =
+        indexes.stream().filter(index -> Definition.existingBy(index.setting()) != null).toList();
     return indexes.isEmpty()
         ? new byte[0]
-        : Wire.toBytes(out -> Wire.putList(out, indexes, TableHistory::put));
+        : Wire.toBytes(out -> Wire.putList(out, existing, TableHistory::put));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -10,6 +11,7 @@ import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
@@ -218,6 +220,18 @@ class ManyTopicsTest extends ThreeShards {
 
     assertThat(HistorySearch.wantedForBlank(home.summary().history.histories(), b)).isEmpty();
     assertThat(HistorySearch.wantedForBlank(other.summary().history.histories(), b)).hasSize(1);
+  }
+
+  @Test
+  void aMovesDefinitionsLeaveOutTheIndexesThatHaveBeenDropped() {
+    for (int i = 0; i < 100; i++) {
+      history.set(new HistorySetting(Definition.PREFIX + i, 2, 2, 0, 0)).join();
+    }
+
+    assertThat(home.roles.get(0).state().cargo.definitions()).hasSize(1);
+    history.move(0, 1);
+    cluster.pass(3000);
+    assertThat(history.hasMoved(0)).isTrue();
   }
 
   @Test
