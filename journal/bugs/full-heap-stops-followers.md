@@ -7,7 +7,7 @@
 **Fix.** Catching is not enough, since a step can be lost inside the JDK. So the state says what is due, and something looks at it:
 
 - A listener's round can be handed to its executor any number of times, and runs once. Every 2 s the lease keeper looks for rounds that have a state and that the executor has not taken, and a spare thread hands them over.
-  At first it also repeated those that only waited in the executor. A model-run test of this fix showed that the copies filled a bounded queue, and ended the listeners (`BusyExecutorEndsListeners`). A task that the service's own executor takes and then loses is now its own affair, and `LostStepsTest` has that executor throw instead.
+  At first it also repeated those that only waited in the executor. A model-run test of this fix showed that the copies filled a bounded queue, and ended the listeners (`BusyExecutorEndsListeners`). A task that the service's own executor takes and then loses is therefore not repeated, which is a known issue. One more copy after a minute might mend it, and was not tried.
 - A handler's thread leaves its batch's ending in a field, which the worker's next tick reads. Both threads are started again if they have died. Each batch counts its pages anew.
 - A callback that has left the queue runs even if its bookkeeping cannot be allocated. By reading, that was the asynchronous call that never ended.
 

@@ -46,6 +46,21 @@ class LostStepsTest {
     assertThat(tasks.poll(9, TimeUnit.SECONDS)).isNull();
   }
 
+  /** This is an open bug. */
+  @Test
+  void aListenerStopsIfItsOwnExecutorLosesATask() throws InterruptedException {
+    Table<Long> gold = cluster.member().table("gold", Codecs.int64());
+    gold.put("ada", 1L);
+    BlockingQueue<Long> seen = new LinkedBlockingQueue<>();
+    losesNext.set(true);
+    var unused = gold.watch("ada").forEach(seen::add, this::lossy);
+
+    assertThat(seen.poll(9, TimeUnit.SECONDS))
+        .as("This now holds, so take it off the known issues: the listener gets the state")
+        .isNull();
+    assertThat(losesNext).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aListenerGetsEachStateOnceAllTheSame(boolean inCallbacks) throws InterruptedException {
