@@ -108,8 +108,12 @@ final class ErasureFinisher implements Keeper {
         });
   }
 
+  /**
+   * A move or a restore can bring records here while a replica cannot yet apply {@link Finished}.
+   */
   private boolean mayWork(Leading leading) {
-    return state.summary.history.inUse()
+    return isOn.getAsBoolean()
+        && state.summary.history.inUse()
         && !state.summary.loading
         && !state.holdings.isSealed()
         && !leading.proposals.isFull();
