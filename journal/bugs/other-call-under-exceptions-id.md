@@ -12,5 +12,5 @@ The reverse held too: if another call had run first under that id, `retry()` ret
 
 **Test.** `RetryIdentityTest`.
 
-**Cost.** Such an id's text is 30 to 70 characters longer. The digests are made when the id or the message is first asked for, so a write that succeeds pays nothing.
+**Cost.** Such an id's text is 30 to 70 characters longer. The digests are made when the id is first asked for, so a write that succeeds pays nothing.
 An `update` with no text cannot be repeated from another process for its result: that call throws `UnverifiedRetryException` if the first was applied. Ids get their digests from the cluster's level 0.13 on.

@@ -16,15 +16,17 @@ public final class OutcomeUnknownException extends LeaseholdException {
   private static final long serialVersionUID = 2;
 
   // The id's parts. Its text is made only if it is asked for, since overload makes many of these.
-  private String name;
+  private final String name;
   private final long member;
   private final long sequence;
   private final long issuedAtMillis;
   private final boolean tooOld;
   private final transient @Nullable Retry retry;
 
-  /** Completes the id's name when that is first asked for. */
+  /** Null unless the id's name lacks digests, which {@link #wholeName} gets when it is asked for. */
   private transient CarriedCalls.@Nullable Source naming;
+
+  private @Nullable String wholeName;
 
   /** Creates one for a request that is worth a retry. */
   public OutcomeUnknownException(String reason, RequestId requestId) {
@@ -40,9 +42,9 @@ public final class OutcomeUnknownException extends LeaseholdException {
       String reason, RequestId requestId, boolean tooOld, @Nullable Retry retry) {
     super(reason, null, false);
     this.retry = retry;
-    naming = retry instanceof CarriedCalls.Source source ? source : null;
+    naming = retry instanceof CarriedCalls.Source source && source.owesDigests() ? source : null;
     this.tooOld = tooOld;
-    name = requestId.name();
+    name = naming != null ? CarriedCalls.UNSAID : requestId.name();
     member = requestId.member();
     sequence = requestId.sequence();
     issuedAtMillis = requestId.issuedAtMillis();
@@ -73,9 +75,13 @@ public final class OutcomeUnknownException extends LeaseholdException {
     return (CompletableFuture<T>) required(retry).runAsync();
   }
 
+  /**
+   * Returns the reason and the request's id. That is enough to look the request up, but a retry needs
+   * {@link #requestId()}, which may be longer.
+   */
   @Override
   public String getMessage() {
-    return super.getMessage() + "; request id " + requestId();
+    return super.getMessage() + "; request id " + idNamed(name);
   }
 
   /**
@@ -92,10 +98,19 @@ public final class OutcomeUnknownException extends LeaseholdException {
    */
   public synchronized RequestId requestId() {
     if (naming != null) {
-      name = naming.idForRetry().name();
+      try {
+        wholeName = naming.idWithDigests().name();
+      } catch (RuntimeException ofTheCodec) {
+        // A retry is safe without them. It only cannot be told the first result.
+        wholeName = name;
+      }
       naming = null;
     }
-    return new RequestId(name, member, sequence, issuedAtMillis);
+    return idNamed(wholeName != null ? wholeName : name);
+  }
+
+  private RequestId idNamed(String ending) {
+    return new RequestId(ending, member, sequence, issuedAtMillis);
   }
 
   private void writeObject(ObjectOutputStream out) throws IOException {

@@ -1,5 +1,6 @@
 package dev.leasehold.api;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,8 +139,45 @@ class RetryIdentityTest extends ClusterTest {
     }
   }
 
+  /** The JDK asks for the message of each exception that passes a stage of a future. */
   @Test
-  void aSerializedExceptionAndItsMessageHaveTheWholeId()
+  void theMessageRunsNoCodecAndItsIdLetsNoOtherCallPass() {
+    AtomicInteger decoded = new AtomicInteger();
+    Codec<Long> counting =
+        new Codec<>() {
+          @Override
+          public byte[] encode(Long value) {
+            return Codecs.int64().encode(value);
+          }
+
+          @Override
+          public Long decode(byte[] bytes) {
+            decoded.incrementAndGet();
+            return Codecs.int64().decode(bytes);
+          }
+
+          @Override
+          public String kind() {
+            return "counting";
+          }
+        };
+    OutcomeUnknownException unknown = unanswered(pay(1, counting, Codecs.int64(), 7L), 30L);
+    decoded.set(0);
+
+    String message = unknown.getMessage();
+
+    assertThat(decoded).hasValue(0);
+    RequestId shown = RequestId.parse(message.substring(message.lastIndexOf(' ') + 1));
+    assertThat(shown).isEqualTo(unknown.requestId());
+    assertThat(a.leasehold().outcomeOf(shown, a.banks().key("ada")))
+        .isEqualTo(RequestOutcome.APPLIED);
+    for (ThrowingCallable other : otherCalls(shown)) {
+      assertThatThrownBy(other).isInstanceOf(UnverifiedRetryException.class);
+    }
+  }
+
+  @Test
+  void aSerializedExceptionHasTheWholeId()
       throws IOException, ClassNotFoundException {
     OutcomeUnknownException unknown = unansweredDeposit();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -150,7 +188,7 @@ class RetryIdentityTest extends ClusterTest {
         (OutcomeUnknownException)
             new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
 
-    assertThat(copy).hasMessageEndingWith(" " + unknown.requestId());
+    assertThat(copy.requestId()).hasToString(unknown.requestId().toString());
     assertThat(a.banks().apply("ada", ADD, 10L, copy.requestId())).isEqualTo(110);
   }
 

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.PartlyAppliedException;
@@ -227,9 +229,6 @@ final class BulkPut {
     long nowNanos = gate.clock.nanos();
     boolean quick = tookNanos < QUICK_NANOS;
     for (Put put : ended) {
-      if (put.failure instanceof OutcomeUnknownException unknown) {
-        put.id = unknown.requestId();
-      }
       if (isPassing(put.failure)) {
         quick = false;
         again.add(put);
@@ -275,6 +274,7 @@ final class BulkPut {
       put.firstNanos = put.failure == null ? startNanos : put.firstNanos;
       try {
         PreparedCall<Value, Void> call = calls.set(calls.key(put.key), put.value.get(), put.id);
+        RequestId tried = Objects.requireNonNull(call.stamp()).id();
         bytes += call.bytes();
         unanswered.incrementAndGet();
         gate.start(call)
@@ -282,6 +282,7 @@ final class BulkPut {
             .whenComplete(
                 (result, failure) -> {
                   put.failure = (RuntimeException) failure;
+                  put.id = failure instanceof OutcomeUnknownException ? tried : put.id;
                   answered(unanswered, round, startNanos);
                 });
       } catch (RuntimeException e) {
@@ -358,9 +359,20 @@ final class BulkPut {
             .retriedBy(new OnePut(view, calls, put));
   }
 
-  private record OnePut(Gate gate, TableCalls<?> calls, Put put) implements Retry {
+  private record OnePut(Gate gate, TableCalls<?> calls, Put put)
+      implements Retry, CarriedCalls.Source {
     private PreparedCall<Value, Void> call() {
       return calls.set(calls.key(put.key), put.value.get(), put.id);
+    }
+
+    @Override
+    public boolean owesDigests() {
+      return gate.entrance.keys().clusterLevel.has(Level.V0_13);
+    }
+
+    @Override
+    public RequestId idWithDigests() {
+      return ((CarriedCalls.Source) call().pending()).idWithDigests();
     }
 
     @Override

@@ -17,7 +17,6 @@ import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.CarriedCalls;
-import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
@@ -104,23 +103,19 @@ record PreparedWrite<T>(
     return meant instanceof OutcomeUnknownException unknown ? unknown.retriedBy(this) : meant;
   }
 
+  /** A process of release 0.12.0 cannot read an id that carries its call. */
   @Override
-  public RequestId idForRetry() {
-    Stamp stamp = change.stamp();
-    Arguments asked = arguments;
-    // A process of release 0.12.0 cannot read an id that carries its call.
-    if (asked == null
-        || !stamp.id().generated()
-        || !stamp.mark().isEmpty()
-        || !gate.entrance.keys().clusterLevel.has(Level.V0_13)) {
-      return stamp.givenId();
-    }
-    try {
-      return OutdatedTypes.excusing(Excuse.ALL, () -> asked.carriedBy(stamp.id()));
-    } catch (RuntimeException ofTheCodec) {
-      // The exception's message needs the id. No call under this one can be compared.
-      return CarriedCalls.carrying(new byte[1], stamp.id());
-    }
+  public boolean owesDigests() {
+    return arguments != null
+        && change.stamp().id().generated()
+        && change.stamp().mark().isEmpty()
+        && gate.entrance.keys().clusterLevel.has(Level.V0_13);
+  }
+
+  @Override
+  public RequestId idWithDigests() {
+    Arguments asked = Objects.requireNonNull(arguments);
+    return OutdatedTypes.excusing(Excuse.ALL, () -> asked.carriedBy(change.stamp().id()));
   }
 
   @Override
@@ -152,6 +147,6 @@ record PreparedWrite<T>(
         .change()
         .under(
             OutdatedTypes.excusing(
-                Excuse.ALL, () -> request.arguments().stamp(RecordedIds.unmarked(id))));
+                Excuse.ALL, () -> request.arguments().stamp(id)));
   }
 }

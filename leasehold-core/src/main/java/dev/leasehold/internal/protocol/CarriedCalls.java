@@ -12,10 +12,16 @@ public final class CarriedCalls {
   /** Starts the name that the library's ids otherwise lack. The digests follow. */
   public static final String MARK = "-call-";
 
-  /** A write that makes its id's digests only when they are asked for. */
+  /** The name of such an id without its digests. No call under it can be compared. */
+  public static final String UNSAID = MARK + "AA";
+
+  /** A write whose digests are made only when they are asked for, since that can take long. */
   public interface Source {
-    /** Returns the id under which another process can repeat it. */
-    RequestId idForRetry();
+    /** Whether its id is to carry digests that it does not have yet. */
+    boolean owesDigests();
+
+    /** Returns its id with them. This runs the application's codec. */
+    RequestId idWithDigests();
   }
 
   private CarriedCalls() {}
