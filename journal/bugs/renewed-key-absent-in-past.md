@@ -10,6 +10,7 @@
 Going by the start of the key's reservation would have needed no new bit, but a later reservation replaces that time.
 
 The first fix counted from the call's arrival, and gave all keys of a transaction that time. A model-run test of it, `TransactionIsDatedBeforeEarlierWrite`, showed a purse's records going backwards: the purse had been written while the transaction waited for a loan. Now only the key whose value expired is dated so, and only from the start of the function.
+The test then failed once in CI, and rightly: when `TurnGuard` took the turn from a slow lambda, the value was looked at again, after its expiry. The test now has a function that is slow enough for that.
 
 **Test.** `PastExpiryTest`.
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** History shows a value as expired exactly if it was. */
 class PastExpiryTest {
@@ -43,7 +43,7 @@ class PastExpiryTest {
   }
 
   private static long slowlyRenewed(Long seen, long untilMillis) {
-    while (System.currentTimeMillis() < untilMillis) {
+    while (seen != null && System.currentTimeMillis() < untilMillis) {
       LockSupport.parkNanos(1_000_000);
     }
     return seen == null ? -1 : seen + 1;
@@ -79,16 +79,17 @@ class PastExpiryTest {
     }
   }
 
+  /** A function that takes long is moved to another thread after the value's time has run out. */
   @ParameterizedTest
-  @ValueSource(strings = {"lambda", "command"})
-  void aKeyThatWasRenewedInItsLastMomentWasNeverAbsent(String call) {
+  @CsvSource({"lambda, 50", "command, 50", "lambda, 1500", "command, 1500"})
+  void aKeyThatWasRenewedInItsLastMomentWasNeverAbsent(String call, long overrunMillis) {
     Table<Long> renewing =
         sessions(cluster.member(builder -> builder.register(RENEW))).expiringAfter(HOUR);
     Instant ends;
     long result;
     do {
-      ends = putFor(Duration.ofMillis(500));
-      long untilMillis = ends.toEpochMilli() + 50;
+      ends = putFor(Duration.ofMillis(200));
+      long untilMillis = ends.toEpochMilli() + overrunMillis;
       result =
           call.equals("lambda")
               ? renewing.update("ada", seen -> slowlyRenewed(seen, untilMillis))

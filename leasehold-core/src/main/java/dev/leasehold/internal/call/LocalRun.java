@@ -111,7 +111,6 @@ final class LocalRun {
     Value value = turn.value();
     long beganNanos = router.context.now();
     Clock clock = router.context.env.clock();
-    noteWhetherAlive(value);
     if (write.watch != null) {
       write.watch.enter(Phase.FUNCTION, beganNanos);
     }
@@ -130,7 +129,6 @@ final class LocalRun {
   SideThread.Run setAside(ReservedTurn turn, Runnable then) {
     Value value = turn.value();
     write.await(Step.COMPUTING);
-    noteWhetherAlive(value);
     long beganNanos = router.context.now();
     Clock now = router.context.env.clock().stopped();
     afterAttempt = then;
@@ -176,7 +174,8 @@ final class LocalRun {
     }
   }
 
-  private void noteWhetherAlive(Value value) {
+  /** Hears that the code is about to run on this value, whether in the turn or aside. */
+  void beginsOn(Value value) {
     foundAlive = value.expires() && !value.isDue(router.context.env.clock());
   }
 

@@ -146,6 +146,7 @@ final class ReserveCall extends PendingCall {
         return;
       }
       write.goOnFrom(write.step() == Step.BLOCKED ? Step.BLOCKED : Step.AWAITS_RESERVATION);
+      run.beginsOn(turn.value());
       Supplier<SideThread.Run> setAside = endingAside(chain, i, turn);
       if (aside) {
         router.sideThread.run(setAside.get(), false);

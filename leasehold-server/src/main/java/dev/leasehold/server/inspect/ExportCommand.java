@@ -61,7 +61,7 @@ public final class ExportCommand extends MemberCommand {
       return timersLeft == 0
           ? List.of()
           : List.of(
-              "The file does not hold the timers of these keys, which number %d. A copy would lose them, and all that they carry. Let them run, or move the cluster with backup and restore. If you want only the values, add --without-timers."
+              "The file does not hold the timers of these keys, which number %d. A copy would lose them, and all that they carry. Let them run or cancel them, or move the cluster with backup and restore. If you want only the values, add --without-timers."
                   .formatted(timersLeft));
     }
 
