@@ -1,5 +1,10 @@
 package dev.leasehold.api;
 
+import dev.leasehold.Table;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.AlreadyAppliedException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +34,40 @@ class KnownIdIssuesTest extends ClusterTest {
     assertThat(a.banks().apply("ada", ADD, 100L, copied))
         .as(FIXED + "it does not run again")
         .isEqualTo(201);
+  }
+
+  @Test
+  void anotherCallUnderTheIdOfAnUnknownOutcomeThatRelease012GaveOut() {
+    a.banks().prefer("ada");
+    RequestId id;
+    try (var unused = cluster.loseRepliesTo(a.leasehold())) {
+      id = unknownDeposit(a.banks()).requestId();
+    }
+    RequestId earlier = new RequestId("", id.member(), id.sequence(), id.issuedAtMillis());
+
+    assertThat(a.banks().apply("ada", ADD, 500L, earlier))
+        .as(FIXED + "it is not told the first call's result")
+        .isEqualTo(10);
+  }
+
+  @Test
+  void aRetryAfterAnotherCallHasRunUnderItsIdAndTheKeyHasBeenErased() {
+    a.banks().prefer("ada");
+    b.banks().apply("ada", ADD, 0L);
+    RequestId id;
+    try (var unused = cluster.cutOff(b.leasehold())) {
+      id = unknownDeposit(b.banks()).requestId();
+    }
+    assertThat(a.banks().apply("ada", ADD, 500L, id)).isEqualTo(500);
+    a.banks().erase("ada");
+
+    assertThatThrownBy(() -> a.banks().apply("ada", ADD, 10L, id))
+        .as(FIXED + "it is not told that it took effect")
+        .isInstanceOf(AlreadyAppliedException.class);
+  }
+
+  private static OutcomeUnknownException unknownDeposit(Table<Long> banks) {
+    return catchThrowableOfType(OutcomeUnknownException.class, () -> banks.apply("ada", ADD, 10L));
   }
 
   @Test
