@@ -11,4 +11,5 @@ Letting the runner file it afterwards, as it postpones a failure, was rejected: 
 
 **Tests.** `TimerEndsTest`, `TimersCommandTest`, and the simulation with `--timers`, which now requires each refused command to be kept exactly once.
 
-**Cost.** A game that refuses sent commands as a matter of course collects them on disk until it cancels them. An owner of 0.12.0 cannot read the sender, so this starts at the cluster's level 0.13.
+**Cost.** A game that refuses sent commands as a matter of course collects them on disk until it cancels them. An owner of 0.12.0 is not told the sender, and drops the command as before.
+The first fix waited for the cluster's level 0.13. The simulation then lost a refused command in a cluster whose level had yet to rise, and the wait was needless: 0.12.0 takes a kept command for a failing timer.

@@ -14,4 +14,4 @@ The test then failed once in CI, and rightly: when `TurnGuard` took the turn fro
 
 **Test.** `PastExpiryTest`.
 
-**Cost.** One more reading of the clock for a lambda on a value that expires. The bit is sent from the cluster's level 0.13 on.
+**Cost.** One more reading of the clock for a lambda on a value that expires. An owner of 0.12.0 is not sent the bit.

@@ -23,7 +23,9 @@ public final class OutcomeUnknownException extends LeaseholdException {
   private final boolean tooOld;
   private final transient @Nullable Retry retry;
 
-  /** Null unless the id's name lacks digests, which {@link #wholeName} gets when it is asked for. */
+  /**
+   * Null unless the id's name lacks digests, which {@link #wholeName} gets when it is asked for.
+   */
   private transient CarriedCalls.@Nullable Source naming;
 
   private @Nullable String wholeName;
@@ -76,8 +78,8 @@ public final class OutcomeUnknownException extends LeaseholdException {
   }
 
   /**
-   * Returns the reason and the request's id. That is enough to look the request up, but a retry needs
-   * {@link #requestId()}, which may be longer.
+   * Returns the reason and the request's id. That is enough to look the request up, but a retry
+   * needs {@link #requestId()}, which may be longer.
    */
   @Override
   public String getMessage() {

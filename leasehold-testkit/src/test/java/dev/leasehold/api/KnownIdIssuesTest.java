@@ -1,15 +1,15 @@
 package dev.leasehold.api;
 
-import dev.leasehold.Table;
-import dev.leasehold.OutcomeUnknownException;
-import dev.leasehold.AlreadyAppliedException;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codecs;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
+import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.Transfer;
 import java.time.Duration;

@@ -113,7 +113,7 @@ class ReceiptOutcomesTest extends ClusterTest {
     String reason = "x".repeat(Limits.MAX_VALUE_BYTES + 1);
     assertThatThrownBy(() -> a.banks().update("k", refusing(reason)))
         .isInstanceOf(UpdateFailedException.class)
-        .hasMessageContaining("A refusal on these keys may hold at most");
+        .hasMessageContaining("A refusal may hold at most");
   }
 
   private static UnaryOperator<Long> refusing(String reason) {

@@ -1,6 +1,5 @@
 package dev.leasehold.api;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -177,8 +177,7 @@ class RetryIdentityTest extends ClusterTest {
   }
 
   @Test
-  void aSerializedExceptionHasTheWholeId()
-      throws IOException, ClassNotFoundException {
+  void aSerializedExceptionHasTheWholeId() throws IOException, ClassNotFoundException {
     OutcomeUnknownException unknown = unansweredDeposit();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {

@@ -1,15 +1,15 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.internal.wire.Level;
-import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.PartlyAppliedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Retry;
 import dev.leasehold.internal.callback.CallbackPool;
+import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

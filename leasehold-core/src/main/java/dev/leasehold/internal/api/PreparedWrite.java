@@ -145,8 +145,6 @@ record PreparedWrite<T>(
   static Change again(WriteRequest request, RequestId id) {
     return request
         .change()
-        .under(
-            OutdatedTypes.excusing(
-                Excuse.ALL, () -> request.arguments().stamp(id)));
+        .under(OutdatedTypes.excusing(Excuse.ALL, () -> request.arguments().stamp(id)));
   }
 }

@@ -11,7 +11,6 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,7 +205,7 @@ final class LocalRun {
             effect.result(),
             change.cause(),
             effect.intents(),
-            foundAlive && router.host.keys.clusterLevel.has(Level.V0_13));
+            foundAlive);
     cause = effect.cause();
     router.send(write, turn.owner, false);
     if (write.step() == Step.SENT) {

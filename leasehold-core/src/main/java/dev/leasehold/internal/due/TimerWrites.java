@@ -29,7 +29,6 @@ import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.TimerBody;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Timer;
 import java.util.List;
@@ -98,12 +97,11 @@ final class TimerWrites {
     Logic logic =
         Logic.ofRegistered(command, body.argument())
             .asTimer(body.setForMillis(), dropping == null ? Source.ONLY_COPY : dropping);
-    Key sender = keepsRefused() ? body.sender() : null;
     Change change =
         Change.running(
                 List.of(timer.key()),
                 codecs.get(0),
-                stamp(timer, body, sender),
+                stamp(timer, body, body.sender()),
                 signature,
                 body.argument(),
                 table.settingNoHeldField(logic))
@@ -135,10 +133,6 @@ final class TimerWrites {
             ended.run();
           }
         });
-  }
-
-  private boolean keepsRefused() {
-    return router.host.keys.clusterLevel.has(Level.V0_13);
   }
 
   private void noteRefusal(Timer timer, TimerBody body, RuntimeException refusal) {

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Ask {
   void put(Buffer out);
 
+  /** Returns what an owner of release 0.12.0 is sent in its place. */
+  default Ask older() {
+    return this;
+  }
+
   /** Whether it asks for the committed value. */
   default boolean reads() {
     return this == Plain.READ || this == Plain.WATCH;
@@ -112,6 +117,13 @@ public sealed interface Ask {
     }
 
     @Override
+    public Ask older() {
+      return stamp.timer() == null
+          ? this
+          : new Run(stamp.withoutSender(), procedure, argument, keys, loans, livesMillis, logic);
+    }
+
+    @Override
     public void put(Buffer out) {
       Stamp.put(out.writeByte(livesMillis.isEmpty() ? KIND : LIVING_KIND), stamp);
       Signature.put(out, procedure);
@@ -130,8 +142,7 @@ public sealed interface Ask {
    * @param after the key's newest write must be this one, or the swap conflicts; 0 for any
    * @param endsReservation whether it is the last that the caller computed from one reservation
    * @param value the new value if the outcome is applied; otherwise what {@link #unapplied} returns
-   * @param foundAlive whether the function was shown a value whose time to live had yet to run out.
-   *     An owner of release 0.12.0 must not be told so
+   * @param foundAlive whether the function was shown a value whose time to live had yet to run out
    */
   record Swap(
       Stamp stamp,
@@ -195,6 +206,22 @@ public sealed interface Ask {
         return value;
       }
       return value.size() > 0 ? Value.ABSENT : before;
+    }
+
+    @Override
+    public Ask older() {
+      return stamp.timer() == null && !foundAlive
+          ? this
+          : new Swap(
+              stamp.withoutSender(),
+              after,
+              endsReservation,
+              outcome,
+              value,
+              result,
+              cause,
+              intents,
+              false);
     }
 
     private static Cause implied(Value value, Value result) {

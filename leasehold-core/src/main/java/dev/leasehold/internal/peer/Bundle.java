@@ -1,6 +1,7 @@
 package dev.leasehold.internal.peer;
 
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Row;
@@ -62,6 +63,17 @@ public record Bundle(List<PeerMessage> messages) implements Message {
 
   private static long bytesOf(Row row) {
     return (long) row.ledger().length + (row.value() == null ? 0 : row.value().length);
+  }
+
+  @Override
+  public Message at(Level level) {
+    if (level.has(Level.V0_13)) {
+      return this;
+    }
+    return new Bundle(
+        messages.stream()
+            .map(each -> each instanceof PeerMessage.Forward forward ? forward.at(level) : each)
+            .toList());
   }
 
   @Override

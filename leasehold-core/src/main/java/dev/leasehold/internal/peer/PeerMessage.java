@@ -9,6 +9,7 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -127,6 +128,29 @@ public sealed interface PeerMessage extends Message {
           startByMillis,
           retry,
           List.of());
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Saves a copy; equal asks would be right too.
+    public Forward at(Level level) {
+      Ask readable = level.has(Level.V0_13) ? ask : ask.older();
+      return readable == ask
+          ? this
+          : new Forward(
+              call,
+              sequence,
+              fromMember,
+              toMember,
+              key,
+              confirmed,
+              wantsKey,
+              load,
+              budgetMillis,
+              readable,
+              after,
+              startByMillis,
+              retry,
+              alsoAfter);
     }
 
     static Forward get(Buffer in, int tag) {

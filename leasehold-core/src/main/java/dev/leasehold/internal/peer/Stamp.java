@@ -44,8 +44,7 @@ public record Stamp(
    * A timer of the write's key. The write commits only while the store has it, with this token.
    *
    * @param hasHung whether an earlier try, on any member, did not return
-   * @param sender the key that sent it, if it is to be kept when its command refuses. An owner of
-   *     release 0.12.0 cannot read one
+   * @param sender the key that sent it, if it is to be kept when its command refuses
    */
   public record DueTimer(
       String name, long token, long setForMillis, boolean hasHung, @Nullable Key sender) {
@@ -124,6 +123,15 @@ public record Stamp(
   /** Returns the stamp under which its receipt is kept {@link RecordedIds#beside} another. */
   public Stamp beside() {
     return new Stamp(RecordedIds.beside(id), supplied, fingerprint, timer, proof, call, mark);
+  }
+
+  /** Returns this stamp as an owner of release 0.12.0 reads it, which keeps no refused timer. */
+  Stamp withoutSender() {
+    if (timer == null || timer.sender == null) {
+      return this;
+    }
+    DueTimer plain = new DueTimer(timer.name, timer.token, timer.setForMillis, timer.hasHung);
+    return new Stamp(id, supplied, fingerprint, plain, proof, call, mark);
   }
 
   public Receipt receipt(Receipt.Outcome outcome, byte @Nullable [] result) {

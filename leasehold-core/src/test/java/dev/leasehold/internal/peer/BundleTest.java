@@ -11,6 +11,7 @@ import dev.leasehold.internal.peer.PeerMessage.Responses;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -101,6 +102,34 @@ class BundleTest {
               random.nextBoolean(),
               Stream.generate(this::number).limit(random.nextInt(3)).toList());
     };
+  }
+
+  private static List<PeerMessage> runsOfATimer(Key sender, boolean foundAlive) {
+    Stamp stamp =
+        new Stamp(
+            new RequestId("", 1, 2, 3), false, 0, new Stamp.DueTimer("t", 1, 2, false, sender));
+    Key key = new Key("bag", "bo");
+    Signature deliver = new Signature("deliver", 1, Signature.Kind.COMMAND);
+    Value item = Value.of(new byte[1]);
+    Cause cause = Cause.calling(deliver, item);
+    return Stream.of(
+            new Ask.Run(stamp, deliver, item, List.of(key), List.of(), List.of(), null),
+            new Ask.Swap(
+                stamp, 1, false, Outcome.REFUSED, Value.ABSENT, item, cause, List.of(), foundAlive))
+        .<PeerMessage>map(ask -> new Forward(1, 2, 3, 4, key, true, false, 5, 6, ask, 7, 8, false))
+        .toList();
+  }
+
+  @Test
+  void anOlderOwnerIsToldNeitherATimersSenderNorThatAValueWasAlive() {
+    List<PeerMessage> whole = runsOfATimer(new Key("bag", "ada"), true);
+    List<PeerMessage> older = runsOfATimer(null, false);
+
+    assertThat(shown(whole.stream().map(each -> each.at(Level.V0_12)).toList()))
+        .isEqualTo(shown(older))
+        .doesNotContainAnyElementsOf(shown(whole));
+    assertThat(bytes(new Bundle(whole).at(Level.V0_12))).isEqualTo(bytes(new Bundle(older)));
+    assertThat(bytes(new Bundle(whole).at(Level.V0_13))).isEqualTo(bytes(new Bundle(whole)));
   }
 
   @Test

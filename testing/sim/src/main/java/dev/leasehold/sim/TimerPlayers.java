@@ -162,7 +162,7 @@ final class TimerPlayers {
       String argument = TimerBody.of(kept.body()).argument().decode(Codecs.string());
       logs.kept(String.valueOf(argument).split(" ", -1)[0], kept.key().name());
     }
-    logs.finish(applied, notApplied, cluster.mix.inherited());
+    logs.finish(applied, notApplied);
     cluster.count("timers run", logs.runs());
   }
 

@@ -56,14 +56,8 @@ public final class TimerLogs {
         () -> key + " keeps " + id + " twice, or though it has not refused");
   }
 
-  /**
-   * Compares all logs with each other, and with what callers were told of their words.
-   *
-   * @param wasUpgraded whether the cluster began at level 0.12, which drops refused commands
-   */
-  public void finish(
-      Collection<String> applied, Collection<String> notApplied, boolean wasUpgraded) {
-    sent.removeIf(id -> wasUpgraded && id.startsWith(TimerRules.REFUSES) && !received.contains(id));
+  /** Compares all logs with each other, and with what callers were told of their words. */
+  public void finish(Collection<String> applied, Collection<String> notApplied) {
     world.require(
         sent.equals(received),
         PROMISE,
