@@ -9,3 +9,5 @@
 **Tests.** `SnapshotsTest`, `FollowerLagTest`.
 
 **Cost.** A slow follower is unready where it was ready before. A refill of over eight hours may still have to start again, and so may one during which the log grows to twice the snapshot.
+
+**A bug in this fix.** `SlowFollowerFillsLeadersDisk`, from a model-run test of it, has a follower whose link is slower than the writes. It never caught up, and the leader kept its log until its disk was full. Now no snapshot is put off once the free room is under an eighth of the snapshot plus three least stretches. `SnapshotsTest` has the case. So a refill on a disk that is nearly full may have to start again.

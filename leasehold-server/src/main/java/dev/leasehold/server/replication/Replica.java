@@ -161,6 +161,7 @@ public final class Replica<T> implements AutoCloseable {
             new Snapshots(settings.snapshotBytes(), host.env.clock().nanos()),
             pool,
             this::fail);
+    applier.snapshots.freeBytes = folder.toFile()::getUsableSpace;
     this.snapshots =
         new SnapshotStore(
             settings.snapshotFolder(),

@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a snapshot is due, and shows a role its part of a snapshot's folder.
@@ -18,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * alone.
  */
 final class Snapshots {
+  private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
   private static final long COPY_PAUSE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
 
   private static final long EARLY_GAP_NANOS = 15 * Timing.SECOND_NANOS;
@@ -28,7 +32,12 @@ final class Snapshots {
   /** The log keeps two stretches, and the erased bytes in them must still leave within a day. */
   static final long LONGEST_STRETCH_NANOS = Duration.ofHours(8).toNanos();
 
+  /** The room on the disk. It is asked only while a follower puts a regular snapshot off. */
+  LongSupplier freeBytes = () -> Long.MAX_VALUE;
+
   private final long leastLogBytes;
+  private long lookNanos = Long.MIN_VALUE;
+  private boolean hadRoom = true;
   private volatile long snapshotBytes;
 
   /** The random part of a stretch, which keeps replicas from taking their snapshots together. */
@@ -89,7 +98,7 @@ final class Snapshots {
     if (asked != Kind.NONE) {
       return false;
     }
-    if (bytesSinceRegular >= stretchBytes(incremental, nowNanos)) {
+    if (bytesSinceRegular >= stretchBytes(incremental) && !mayPutOff(nowNanos)) {
       asked = Kind.REGULAR;
     } else if (incremental
         && nowNanos >= offeredUntilNanos
@@ -111,7 +120,7 @@ final class Snapshots {
   synchronized Kind begin(long nowNanos) {
     if (asked == Kind.NONE && wasLogNeeded) {
       wasLogNeeded = false;
-      if (nowNanos - regularNanos < LONGEST_STRETCH_NANOS) {
+      if (nowNanos - regularNanos < LONGEST_STRETCH_NANOS && hasRoom(nowNanos)) {
         return Kind.NONE;
       }
     }
@@ -136,12 +145,30 @@ final class Snapshots {
    * A large state is written less often. If only its changes are, a longer log still spares a
    * follower a copy, but the log must stay a small part of the disk.
    */
-  private long stretchBytes(boolean incremental, long nowNanos) {
-    long bytes =
-        nowNanos < copiedUntilNanos
-            ? Math.max(8 * leastLogBytes, 2 * snapshotBytes)
-            : Math.max(leastLogBytes, snapshotBytes / (incremental ? 32 : 4));
-    return (long) (bytes * (1 + spread));
+  private long stretchBytes(boolean incremental) {
+    return (long) (Math.max(leastLogBytes, snapshotBytes / (incremental ? 32 : 4)) * (1 + spread));
+  }
+
+  private boolean mayPutOff(long nowNanos) {
+    return nowNanos < copiedUntilNanos
+        && bytesSinceRegular < Math.max(8 * leastLogBytes, 2 * snapshotBytes) * (1 + spread)
+        && hasRoom(nowNanos);
+  }
+
+  /**
+   * A follower may never catch up. The room must last for a merge, and until the second next cut.
+   */
+  private boolean hasRoom(long nowNanos) {
+    if (nowNanos >= lookNanos) {
+      lookNanos = nowNanos + Timing.SECOND_NANOS;
+      boolean hasRoom = freeBytes.getAsLong() >= 3 * leastLogBytes + snapshotBytes / 8;
+      if (hadRoom && !hasRoom) {
+        LOG.warn(
+            "The disk has too little room to keep the log for a follower that is being refilled. Its copy may have to start again. Make room, or mend what slows that follower");
+      }
+      hadRoom = hasRoom;
+    }
+    return hadRoom;
   }
 
   void planNext(long lastSnapshotBytes) {

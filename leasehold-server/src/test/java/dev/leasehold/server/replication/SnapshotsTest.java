@@ -64,6 +64,19 @@ class SnapshotsTest {
   }
 
   @Test
+  void aRefillPutsNoneOffOnceTheDiskIsShortOfRoom() {
+    snapshots.logIsNeeded(0);
+    assertThat(snapshots.isDueAfter(2 * LEAST, false, false, 0)).isFalse();
+    snapshots.freeBytes = () -> LEAST;
+
+    snapshots.logIsNeeded(2 * SECOND);
+    assertThat(snapshots.isDueAfter(1, false, false, 2 * SECOND)).isTrue();
+    assertThat(snapshots.begin(2 * SECOND)).isEqualTo(Snapshots.Kind.REGULAR);
+    snapshots.answered();
+    assertThat(snapshots.begin(4 * SECOND)).as("the timer's").isEqualTo(Snapshots.Kind.REGULAR);
+  }
+
+  @Test
   void smallEntriesThatWereSlowToApplyAreWorthAnEarlyOne() {
     snapshots.took(SECOND);
     assertThat(snapshots.isDueAfter(1, true, false, 0)).isFalse();
