@@ -10,4 +10,4 @@
 
 **Test.** `RetryIdentityTest.aFirstResultIsNeverReadByAnotherCodec`, over 64 pairs of codecs.
 
-**Cost.** Eight bytes in the receipt of a procedure that has an id. An application's own codec counts as another in each version. Release 0.12.0 passes over the new bytes, and its own receipts lack them, so those are read as before.
+**Cost.** Eight bytes in the receipt of a procedure that has an id. An application's own codec counts as another in each version. The bytes are written from the cluster's level 0.13 on. Earlier receipts lack them, and are read as before.

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param call the procedure's name, or one that starts with "=" for a table's own call
  * @param codec of the values
  * @param livesMillis empty, or each key's time to live
- * @param procedure null for a table's own call
+ * @param procedure null for a table's own call, and while the cluster is below level 0.13, whose
+ *     receipts say nothing of its result
  */
 record Arguments(
     String call,

@@ -31,6 +31,7 @@ import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
 import dev.leasehold.internal.value.SentArguments;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
@@ -327,8 +328,15 @@ final class TableCalls<V> {
     String text = id == null ? null : SentArguments.textOf(argument);
     Codec<?> compared = text == null ? procedure.argument() : Codecs.string();
     Value identity = text == null ? encoded : Value.encode(Codecs.string(), text);
+    boolean keepsForm = gate.entrance.keys().clusterLevel.has(Level.V0_13);
     Arguments arguments =
-        new Arguments(procedure.name(), keys, compared, List.of(identity), lives, procedure);
+        new Arguments(
+            procedure.name(),
+            keys,
+            compared,
+            List.of(identity),
+            lives,
+            keepsForm ? procedure : null);
     Stamp stamp = gate.stamp(id, arguments);
     OwnProcedures.Standing standing = gate.procedures.standingOf(procedure);
     Terms terms = standing.hasNamesake() ? null : Terms.of(procedure, tables.codecs());
