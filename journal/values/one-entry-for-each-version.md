@@ -11,7 +11,7 @@
 | The command compares entries that members send | `EntryMerge` needs a build's classes, and a second comparison is the mistake that was being mended |
 | **The command has one member make the entry, and the others merge themselves into it** | Chosen. One new question, and the entry is stored with the switch |
 
-The entries wait for the cluster's level, as every new format does, and running builds record them when it rises. I first wrote them at once, since 0.12.0 only drops them and they would be recorded again. That broke the rule for a small gain. Waiting costs this: two builds that disagree can both start during the upgrade, and one of them loses its table when the level rises.
+The entries wait for the cluster's level, as every new format does, and running builds record them when it rises. I first wrote them at once, since 0.12.0 only drops them and they would be recorded again. That broke the rule for a small gain. Waiting costs this: two builds that disagree can both start during the upgrade, and [the entry must then take both](../bugs/mistakes-in-the-fixes-of-versions.md).
 
 ## What is left of `Layout`
 

@@ -73,7 +73,8 @@ public final class Migration {
   /**
    * Converts between two classes of any format, such as a codec of your own or Protocol Buffers.
    *
-   * @param before reads and writes the version before, as the builds of that version did
+   * @param before reads and writes the version before, as the builds of that version did. If it is
+   *     JSON, a build is refused unless it fits what the cluster has recorded of that version
    * @param after reads and writes {@code version}
    */
   public static <A, B> Migration of(

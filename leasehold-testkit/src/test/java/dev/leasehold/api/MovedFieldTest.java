@@ -452,6 +452,25 @@ class MovedFieldTest {
   }
 
   @Test
+  void aFieldThatHoldsZeroIsStillMoved() {
+    store("{'name':'Ada','gold':0}");
+    cluster.member().table("player", Codecs.json(Third.class));
+    assertThatThrownBy(() -> cluster.member().table("player", Codecs.json(Fourth.class)))
+        .hasMessageContainingAll("$.gold", "'ada'");
+  }
+
+  @Test
+  void aMigrationBetweenClassesMustReadWithOneThatMovesIt() {
+    store(STORED.get(0));
+    cluster.member().table("player", Codecs.json(Third.class));
+    Codec<Fourth> plain = Codecs.json(Fourth.class);
+    Codec<Fourth> codec =
+        Codecs.versioned(plain, Migration.of(1, plain, plain, same -> same, same -> same));
+    assertThatThrownBy(() -> cluster.member().table("player", codec))
+        .hasMessageContainingAll("reads version 0", "retired field");
+  }
+
+  @Test
   void norDoesAMigrationDropWhatIsStillBeingMoved() {
     store(STORED.get(0));
     cluster.member().table("player", Codecs.json(Third.class));

@@ -104,8 +104,8 @@ final class FieldsWatch extends EntryWatch {
     String reason =
         ("An earlier build moves what %s holds into another field, and this one would drop it. The key"
                 + " '%s' still has it. Keep the code that moves it until every value has been written"
-                + " again: `leasehold schema %s --retire '%1$s' --dry-run` counts those that are left")
-            .formatted(path, key, table.name);
+                + " again")
+            .formatted(path, key);
     verdict.complete(Optional.of(OpenTables.refusal(table.name, new CodecException(reason, null))));
   }
 

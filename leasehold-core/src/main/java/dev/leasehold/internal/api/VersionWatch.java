@@ -109,6 +109,7 @@ final class VersionWatch extends EntryWatch {
     }
     versions.require(use.subject, use.codec.range);
     build.requireSamePackings(entry);
+    build.requireEarlierClassesFit(entry);
     if (!isTable && versions.written() == 0 && survey == Survey.DUE) {
       // Builds without versions may have come or changed since the entry began.
       survey = Survey.IN_USE;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class Converters {
   private final ClusterAccess cluster;
   private final Subject subject;
   private final int version;
+  private final Function<Users, List<Address>> choice;
   private final Queue<Address> idle = new ArrayDeque<>();
   private final Set<Address> busy = new HashSet<>();
 
@@ -34,6 +36,12 @@ public final class Converters {
   private boolean isStale;
 
   public Converters(ClusterAccess cluster, Subject subject, int version) {
+    this(cluster, subject, version, users -> users.converters(version));
+  }
+
+  Converters(
+      ClusterAccess cluster, Subject subject, int version, Function<Users, List<Address>> choice) {
+    this.choice = choice;
     this.cluster = cluster;
     this.subject = subject;
     this.version = version;
@@ -98,7 +106,7 @@ public final class Converters {
     }
     if (isStale || idle.isEmpty()) {
       idle.clear();
-      idle.addAll(new Users(cluster, subject).converters(version));
+      idle.addAll(choice.apply(new Users(cluster, subject)));
       idle.removeAll(busy);
       isStale = false;
       if (idle.isEmpty() && !busy.isEmpty()) {

@@ -7,6 +7,7 @@ import dev.leasehold.internal.migrate.ClusterAccess.Item;
 import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionMark;
+import dev.leasehold.internal.version.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,12 @@ final class Sweep {
     this.subject = subject;
     this.order = order;
     this.back = back;
-    converters = new Converters(cluster, subject, order.version());
+    Versions stored = cluster.versionsOf(subject);
+    int to = order.version();
+    converters =
+        stored.oldest() < to && stored.newest() <= to
+            ? new Converters(cluster, subject, to, users -> users.raisers(stored.oldest(), to))
+            : new Converters(cluster, subject, to);
   }
 
   /** Whether any of its writes may have been applied. */

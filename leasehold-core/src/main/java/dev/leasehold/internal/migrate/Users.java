@@ -74,6 +74,19 @@ public final class Users {
     return silent.isEmpty() && builds().findAny().isPresent() && converters(version).isEmpty();
   }
 
+  /**
+   * The same for a way up. Only those whose newest version it is can store it as its class does.
+   */
+  List<Address> raisers(int from, int version) {
+    List<Address> exact =
+        newestAt(version)
+            .filter(user -> user.range().reads(from))
+            .map(User::member)
+            .distinct()
+            .toList();
+    return exact.isEmpty() ? converters(version) : exact;
+  }
+
   private static int breadth(User user) {
     return user.range().newest() - user.range().oldest();
   }

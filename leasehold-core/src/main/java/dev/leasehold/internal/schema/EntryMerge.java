@@ -47,6 +47,9 @@ final class EntryMerge {
 
   private boolean changed;
 
+  /** Whether every field counts as one whose change is meant. */
+  private boolean acceptsAll;
+
   private EntryMerge(SchemaEntry entry, BuildFields build, Forms forms) {
     this.forms = forms;
     this.entry = entry;
@@ -70,6 +73,14 @@ final class EntryMerge {
   static SchemaEntry of(SchemaEntry entry, BuildFields build, Forms forms) {
     EntryMerge merge = new EntryMerge(entry, build, forms);
     merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", false);
+    return merge.changed ? entry.with(merge.places) : entry;
+  }
+
+  /** Adds a build with whatever forms and defaults it has, so that it fits from then on. */
+  static SchemaEntry accepting(SchemaEntry entry, BuildFields build) {
+    EntryMerge merge = new EntryMerge(entry, build, new Forms(""));
+    merge.acceptsAll = true;
+    merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", true);
     return merge.changed ? entry.with(merge.places) : entry;
   }
 
@@ -227,6 +238,9 @@ final class EntryMerge {
   }
 
   private boolean isRetired(Pair pair, Line line, boolean above) {
+    if (acceptsAll && build.entry.find(pair.own, line.step(), line.name()) != null) {
+      return true;
+    }
     Set<String> retired = build.retired(pair.own);
     return switch (line.step()) {
       case FIELD -> retired.contains(line.name());

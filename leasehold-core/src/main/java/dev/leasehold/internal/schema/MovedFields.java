@@ -53,10 +53,10 @@ public final class MovedFields {
     return !unscanned.isEmpty();
   }
 
-  /** Names one of them that holds anything in a value. */
+  /** Names one of them that a value has. */
   public Optional<String> oneIn(byte[] value) {
     StoredFields stored = new StoredFields(entry, value);
-    return unscanned.stream().flatMap(moved -> stored.filled(moved.place, moved.name)).findFirst();
+    return unscanned.stream().flatMap(moved -> stored.named(moved.place, moved.name)).findFirst();
   }
 
   /** Whether a scan for these has also been one for some others. */

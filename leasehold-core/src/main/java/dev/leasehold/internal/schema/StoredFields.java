@@ -164,19 +164,15 @@ public final class StoredFields {
                             && !line.asGuest().isUnsetAs(part.json(bytes))));
   }
 
-  /** Returns the paths at which the objects of a place have something under a name. */
-  Stream<String> filled(int place, String name) {
+  /** Returns the paths at which the objects of a place have a name, even if it holds 0 or null. */
+  Stream<String> named(int place, String name) {
     return Stream.concat(
         Stream.concat(fields.stream(), ignored.stream())
-            .filter(field -> field.place == place && isFilled(field.span(), name))
+            .filter(field -> field.place == place && field.span().name().equals(name))
             .map(Field::path),
         unclear.stream()
-            .filter(each -> each.part.all().anyMatch(part -> isFilled(part, name)))
+            .filter(each -> each.part.all().anyMatch(part -> part.name().equals(name)))
             .map(each -> each.path + "." + name));
-  }
-
-  private static boolean isFilled(Span part, String name) {
-    return part.name().equals(name) && !Meanings.isEmpty(part);
   }
 
   /** Returns the paths of the fields that an object has under a second name. */

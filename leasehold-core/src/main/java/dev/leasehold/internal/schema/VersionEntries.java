@@ -6,6 +6,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.json.Assumption;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.schema.Line.Step;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionedCodec;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Holds a build to the entry of its newest declared version. Each version of JSON has the same
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * entry of its subject, from the switch to that version on.
  */
 public final class VersionEntries {
+  private static final Logger LOG = Logs.of(VersionEntries.class);
+
   private final Subject subject;
   private final VersionedCodec<?> codec;
   private final int version;
@@ -29,6 +33,12 @@ public final class VersionEntries {
   private final @Nullable BuildFields build;
 
   private final BooleanSupplier isCurrent;
+
+  /**
+   * Whether this build has shared its version before that could have an entry. The upgrade must not
+   * end it then, and the entry takes it as it is.
+   */
+  private boolean hasRunUnchecked;
 
   /**
    * It may run the constructors of the codec's classes.
@@ -68,6 +78,7 @@ public final class VersionEntries {
    */
   public SchemaEntry joined(SchemaEntry outer) {
     Versions versions = outer.versions();
+    hasRunUnchecked |= versions.hasReached(version) && !isCurrent.getAsBoolean();
     return versions.hasReached(version) ? recorded(outer, true) : outer;
   }
 
@@ -89,7 +100,7 @@ public final class VersionEntries {
       return outer.with(versions);
     }
     SchemaEntry known = of(outer, version);
-    SchemaEntry grown = MovedFields.marked(merged(known, build, outer), build);
+    SchemaEntry grown = MovedFields.marked(mergedOrAccepted(known, build, outer), build);
     if (mayBeStored && !known.hasFields()) {
       grown = withFixedDefaults(grown);
     }
@@ -97,6 +108,51 @@ public final class VersionEntries {
         grown.equals(known) || !isCurrent.getAsBoolean()
             ? versions
             : versions.withEntry(version, new String(grown.toBytes(), UTF_8)));
+  }
+
+  private SchemaEntry mergedOrAccepted(SchemaEntry known, BuildFields own, SchemaEntry outer) {
+    try {
+      return merged(known, own, outer);
+    } catch (CodecException misfit) {
+      if (!hasRunUnchecked) {
+        throw misfit;
+      }
+      SchemaEntry both = EntryMerge.accepting(known, own);
+      LOG.warn("Two builds that use {} differ, and both go on. {}", subject, misfit.getMessage());
+      return both;
+    }
+  }
+
+  /**
+   * Throws {@link CodecException} if a migration between classes reads a stored version with a
+   * class that the entry of that version would not admit.
+   */
+  public void requireEarlierClassesFit(SchemaEntry outer) {
+    Versions versions = outer.versions();
+    int first = Math.max(versions.oldest(), codec.range.oldest());
+    for (int earlier = first; earlier < version && earlier <= versions.newest(); earlier++) {
+      SchemaEntry known = of(outer, earlier);
+      if (known.hasFields() && codec.readerOf(earlier) instanceof JsonCodec<?> json) {
+        requireFit(known, PayloadType.of(json).build, earlier, outer);
+      }
+    }
+  }
+
+  private void requireFit(SchemaEntry known, BuildFields own, int earlier, SchemaEntry outer) {
+    Forms forms = new Forms(earlier == 0 ? "" : "version " + earlier);
+    try {
+      SchemaEntry grown = EntryMerge.of(known, own, forms);
+      forms.requireAccepted(outer, "name", subject.entry());
+      if (new MovedFields(grown, own).needScan()) {
+        throw EntryMerge.refusal(
+            "It would drop a retired field that a build of that version moves");
+      }
+    } catch (CodecException misfit) {
+      throw new CodecException(
+          "Its migration reads version %d with a class that differs from that version's. %s"
+              .formatted(earlier, misfit.getMessage()),
+          misfit);
+    }
   }
 
   private SchemaEntry merged(SchemaEntry known, BuildFields own, SchemaEntry outer) {

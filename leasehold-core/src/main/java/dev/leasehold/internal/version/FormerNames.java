@@ -7,13 +7,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.leasehold.internal.codec.json.Outline;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,7 +30,8 @@ final class FormerNames {
   /** The retired fields whose contents a setter or a creator takes. */
   final Set<String> moved = new HashSet<>();
 
-  private final Map<String, String> presentByAlias = new HashMap<>();
+  /** Several classes may have one alias for different names. */
+  private final Map<String, SortedSet<String>> presentByAlias = new HashMap<>();
 
   FormerNames(Outline top) {
     gather(top, Collections.newSetFromMap(new IdentityHashMap<>()));
@@ -47,62 +52,107 @@ final class FormerNames {
   }
 
   private void note(String present, Set<String> aliases) {
-    aliases.forEach(alias -> presentByAlias.putIfAbsent(alias, present));
+    aliases.forEach(
+        alias -> presentByAlias.computeIfAbsent(alias, unused -> new TreeSet<>()).add(present));
   }
 
   boolean isEmpty() {
     return moved.isEmpty() && presentByAlias.isEmpty();
   }
 
-  private record Use(String path, String name) {}
+  /** The name of a field of the object at a path, or the text that stands there. */
+  private record Use(String path, String name, boolean isText) {}
 
   /** Returns those that some JSON has in a place where the class has not written them for it. */
   Set<String> usedIn(byte[] json, byte[] written) {
-    Map<Use, Integer> surplus = new HashMap<>();
-    find("$", JsonTrees.read(json), use -> surplus.merge(use, 1, Integer::sum));
-    find("$", JsonTrees.read(written), use -> surplus.merge(use, -1, Integer::sum));
-    surplus.values().removeIf(count -> count <= 0);
-    return surplus.keySet().stream().map(Use::name).collect(Collectors.toCollection(TreeSet::new));
+    return surplusOf(JsonTrees.read(json), usesIn(JsonTrees.read(written))).stream()
+        .map(Use::name)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private void find(String path, JsonNode json, Consumer<Use> uses) {
-    if (json.isTextual() && presentByAlias.containsKey(json.asText())) {
-      uses.accept(new Use(path, json.asText()));
+  private List<Use> surplusOf(JsonNode json, Map<Use, Integer> written) {
+    return usesIn(json).entrySet().stream()
+        .filter(use -> use.getValue() > written.getOrDefault(use.getKey(), 0))
+        .map(Map.Entry::getKey)
+        .filter(
+            use ->
+                presentByAlias.containsKey(use.name) || (!use.isText && moved.contains(use.name)))
+        .toList();
+  }
+
+  private Map<Use, Integer> usesIn(JsonNode json) {
+    Map<Use, Integer> counts = new HashMap<>();
+    count("$", json, counts);
+    return counts;
+  }
+
+  private void count(String path, JsonNode json, Map<Use, Integer> counts) {
+    if (json.isTextual()) {
+      counts.merge(new Use(path, json.asText(), true), 1, Integer::sum);
     } else if (json.isArray()) {
-      json.forEach(element -> find(path + "[]", element, uses));
+      json.forEach(element -> count(path + "[]", element, counts));
     }
     for (Map.Entry<String, JsonNode> field : json.properties()) {
       String name = field.getKey();
-      if (presentByAlias.containsKey(name)
-          || (moved.contains(name) && !RetiredFields.isEmpty(field.getValue()))) {
-        uses.accept(new Use(path, name));
+      if (!moved.contains(name) || !RetiredFields.isEmpty(field.getValue())) {
+        counts.merge(new Use(path, name, false), 1, Integer::sum);
       }
-      find(path + "." + name, field.getValue(), uses);
+      count(path + "." + name, field.getValue(), counts);
     }
   }
 
-  /** Returns JSON with the present names in the place of some aliases. */
-  byte[] renamed(byte[] json, Set<String> aliases) {
-    Map<String, String> names = new HashMap<>(presentByAlias);
-    names.keySet().retainAll(aliases);
-    return JsonTrees.write(renamed(JsonTrees.read(json), names));
+  /**
+   * Returns a stored value with the present names in the place of the aliases that the functions up
+   * have left. The outermost go first, since the paths of the others depend on them.
+   */
+  byte[] renamed(byte[] stored, byte[] raised, byte[] written) {
+    Map<Use, Integer> present = usesIn(JsonTrees.read(written));
+    JsonNode before = JsonTrees.read(stored);
+    JsonNode after = JsonTrees.read(raised);
+    Set<Use> done = new HashSet<>();
+    while (true) {
+      Use use =
+          surplusOf(after, present).stream()
+              .filter(each -> presentByAlias.containsKey(each.name) && !done.contains(each))
+              .min(Comparator.comparingInt(each -> each.path.length()))
+              .orElse(null);
+      if (use == null) {
+        return JsonTrees.write(before);
+      }
+      done.add(use);
+      SortedSet<String> names = Objects.requireNonNull(presentByAlias.get(use.name));
+      String name =
+          names.stream()
+              .filter(each -> present.containsKey(new Use(use.path, each, use.isText)))
+              .findFirst()
+              .orElse(names.first());
+      // If a function has moved it, nothing tells where it came from.
+      Predicate<Use> isSource =
+          usesIn(before).containsKey(use)
+              ? use::equals
+              : each -> each.isText == use.isText && each.name.equals(use.name);
+      before = renamed("$", before, isSource, name);
+      after = renamed("$", after, use::equals, name);
+    }
   }
 
-  private static JsonNode renamed(JsonNode json, Map<String, String> names) {
+  private static JsonNode renamed(String path, JsonNode json, Predicate<Use> isMeant, String to) {
     if (json.isObject()) {
       ObjectNode object = JsonNodeFactory.instance.objectNode();
       for (Map.Entry<String, JsonNode> field : json.properties()) {
         String name = field.getKey();
-        object.set(names.getOrDefault(name, name), renamed(field.getValue(), names));
+        object.set(
+            isMeant.test(new Use(path, name, false)) ? to : name,
+            renamed(path + "." + name, field.getValue(), isMeant, to));
       }
       return object;
     } else if (json.isArray()) {
       ArrayNode array = JsonNodeFactory.instance.arrayNode();
-      json.forEach(element -> array.add(renamed(element, names)));
+      json.forEach(element -> array.add(renamed(path + "[]", element, isMeant, to)));
       return array;
     }
-    return json.isTextual() && names.containsKey(json.asText())
-        ? TextNode.valueOf(names.get(json.asText()))
+    return json.isTextual() && isMeant.test(new Use(path, json.asText(), true))
+        ? TextNode.valueOf(to)
         : json;
   }
 }

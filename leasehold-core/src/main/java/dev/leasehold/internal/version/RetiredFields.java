@@ -34,6 +34,12 @@ public final class RetiredFields {
     return found.isEmpty() ? json : JsonTrees.write(tree);
   }
 
+  static List<String> namesIn(Layout layout, byte[] json) {
+    return layout.retiresAny()
+        ? new RetiredFields(layout, JsonTrees.read(json)).found.stream().map(Field::name).toList()
+        : List.of();
+  }
+
   /** Names those that are not empty. */
   public static List<String> setIn(Layout layout, byte[] json) {
     if (!layout.retiresAny()) {

@@ -200,7 +200,7 @@ public final class VersionedCodec<V> implements Codec<V> {
   /** An earlier build would have moved what a retired field holds, and this one would drop it. */
   private void requireNoneDropped(byte[] body) {
     Set<String> moved = earlier.moved();
-    for (String name : moved.isEmpty() ? List.<String>of() : RetiredFields.setIn(layout, body)) {
+    for (String name : moved.isEmpty() ? List.<String>of() : RetiredFields.namesIn(layout, body)) {
       if (moved.contains(name) && (formerNames == null || !formerNames.moved.contains(name))) {
         throw new CodecException(
             "It holds the retired field '%s', which an earlier build moves and this one would drop"
@@ -215,7 +215,8 @@ public final class VersionedCodec<V> implements Codec<V> {
    */
   private void requireNonePassedOver(
       FormerNames names, byte[] stored, int origin, byte[] raised, V value) {
-    Set<String> used = names.usedIn(raised, plain.encode(value));
+    byte[] written = plain.encode(value);
+    Set<String> used = names.usedIn(raised, written);
     if (used.isEmpty()) {
       return;
     }
@@ -223,7 +224,7 @@ public final class VersionedCodec<V> implements Codec<V> {
     try {
       byte[] rewritten =
           Collections.disjoint(used, names.moved)
-              ? names.renamed(stored, used)
+              ? names.renamed(stored, raised, written)
               : plain.encode(StrictReads.read(reader, stored, false));
       V other = StrictReads.read(reader, raised(rewritten, origin, range.newest(), false), false);
       if (StrictReads.difference(plain, value, other) == null) {
@@ -272,6 +273,11 @@ public final class VersionedCodec<V> implements Codec<V> {
     return body;
   }
 
+  /** Returns the codec with which a migration between classes reads a version, if one does. */
+  public @Nullable Codec<?> readerOf(int version) {
+    return stepTo(version + 1) instanceof TypedStep<?, ?> typed ? typed.before() : null;
+  }
+
   /** Returns the first version from which only functions on JSON lead to the newest. */
   public int oldestReadAsJson() {
     int version = range.newest();
@@ -308,14 +314,14 @@ public final class VersionedCodec<V> implements Codec<V> {
       return lowered(split, decoded != null ? decoded : read(stored, false), to);
     }
     V value = read(stored, false);
-    if (to > split.version() && range.writes(to)) {
+    // Only the newest version has a class here. What a later one makes of a value may be less.
+    if (to > split.version() && to == range.newest()) {
       // What a function up leaves out would take the default of whichever build reads it later.
       Converted written = lowered(mark.split(encode(value)), value, to);
-      if (written.loss() == null) {
-        return written;
-      } else if (to == range.newest()) {
+      if (written.loss() != null) {
         throw new CodecException("Its class does not write all of it: " + written.loss(), null);
       }
+      return written;
     }
     return new Converted(mark.add(to, raised(split.body(), split.version(), to, false)), null);
   }

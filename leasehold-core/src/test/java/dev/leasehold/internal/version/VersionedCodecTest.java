@@ -223,12 +223,25 @@ class VersionedCodecTest {
   }
 
   @Test
-  void soIsOneThatStopsAtAVersionBeforeTheNewest() {
-    Migration addsLives = Migration.json(1, json -> {}, json -> json.remove("lives"));
-    Migration idle = Migration.json(2, json -> {}, json -> {});
-    var codec = (VersionedCodec<Hero>) Codecs.versioned(Codecs.json(Hero.class), addsLives, idle);
-    assertThat(codec.convert(json("{'level':2}"), null, 1).bytes())
-        .isEqualTo(json("{'@leasehold.v':1,'level':2,'lives':3}"));
+  void oneThatStopsAtAnEarlierVersionKeepsWhatALaterOneDiscards() {
+    Migration idle = Migration.json(1, json -> {}, json -> {});
+    Migration dropsFame =
+        Migration.json(2, json -> json.remove("fame"), json -> json.put("fame", 0))
+            .discarding("$.fame");
+    var codec = (VersionedCodec<Hero>) Codecs.versioned(Codecs.json(Hero.class), idle, dropsFame);
+    assertThat(codec.convert(json("{'level':2,'fame':7}"), null, 1).bytes())
+        .isEqualTo(json("{'@leasehold.v':1,'level':2,'fame':7}"));
+  }
+
+  @Test
+  void aFormerNameThatAlsoOccursElsewhereStopsNoMigration() {
+    record Thing(String name) {}
+    record Owner(
+        @JsonAlias("name") String nick, @JsonAlias("items") List<Thing> bag, String title) {}
+    Codec<Owner> codec =
+        Codecs.versioned(Codecs.json(Owner.class), Migration.json(1, json -> {}, json -> {}));
+    assertThat(codec.decode(json("{'name':'Ada','items':[{'name':'axe'}],'title':'name'}")))
+        .isEqualTo(new Owner("Ada", List.of(new Thing("axe")), "name"));
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +133,30 @@ class GeneratedVersionsTest {
     assertThat(early.versions().layouts()).containsOnlyKeys(1);
     assertThat(early.versions().entries()).isEmpty();
     assertThat(late.versions().entries()).containsOnlyKeys(1);
+  }
+
+  static final class Hero {
+    public int lives = 3;
+  }
+
+  static final class WeakHero {
+    public int lives = 1;
+  }
+
+  @Test
+  void twoBuildsThatHaveSharedAVersionUntilThenBothGoOnAndRestart() {
+    JsonCodec<?> first = (JsonCodec<?>) Codecs.json(Hero.class);
+    JsonCodec<?> second = (JsonCodec<?>) Codecs.json(WeakHero.class);
+    AtomicBoolean isCurrent = new AtomicBoolean();
+    VersionEntries running =
+        new VersionEntries(Subject.table("t"), version1(second), isCurrent::get);
+    SchemaEntry early = running.joined(SchemaEntry.NONE.with(Versions.NONE.switchedTo(1)));
+
+    isCurrent.set(true);
+    SchemaEntry late = stored(running.joined(stored(build(first).joined(early))));
+
+    assertThat(List.of(running, build(first), build(second)))
+        .allSatisfy(each -> assertThat(each.joined(late)).isEqualTo(late));
   }
 
   /** Returns 1 if the second is refused without a version. */

@@ -19,7 +19,7 @@ public record Guest(String json, @Nullable String ownName, boolean isDropped) {
   /** A retired place of an array. Only a table's entry has the name of what it holds. */
   public static final Guest DROPPED = new Guest("", null, true);
 
-  /** A retired field that another build moves. This one cannot read a value that has it filled. */
+  /** A retired field that another build moves. This one cannot read a value that has it. */
   public static final Guest MOVED = new Guest("moved", null, true);
 
   public Guest(String json) {
@@ -28,7 +28,7 @@ public record Guest(String json, @Nullable String ownName, boolean isDropped) {
 
   /** Throws if passing over a stored one would show this build's field as unset. */
   void requireNoRename(Class<?> holder, Node stored) throws IOException {
-    if (equals(MOVED) && !stored.isEmpty()) {
+    if (equals(MOVED)) {
       throw new IOException(
           ("A stored %s has the retired field '%s', which an earlier build moves and this one would"
                   + " drop. Write the value once with a build that moves it")
