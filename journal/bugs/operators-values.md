@@ -21,3 +21,5 @@ A model-run test of the servers and tools then showed on the old code that an im
 That test of the fix found four more, each now with a program. `PutInDeployDropsGivenField`: a canary that had retired a field dropped it from the operator's value. The given JSON now stays if the rewriting would lose a field, and is refused if it also has an offset.
 `PutOfFileTakesTextForNumber`: a file of text now counts as text. `RollRefusesRepairOfOwnCodec`: a member of 0.12.0 does not answer for an own codec, so a member is demanded only from level 0.13 on. Only its program tests that.
 `SlowCodecStopsImport`: a member that needed over 5 s for a batch was taken for gone. It now answers for as many values as it has done in a second, and is asked for the rest.
+
+A model-run test of declared versions found that a canary whose migration discards a field zeroed it on the way up and down (`ImportBesideCanaryLosesField`). A member now rewrites only values of its own class's version.

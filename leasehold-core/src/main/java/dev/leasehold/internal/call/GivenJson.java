@@ -47,23 +47,27 @@ final class GivenJson {
   }
 
   /**
-   * Returns the written bytes if they have every given field. Otherwise the given ones stay, unless
-   * an offset would then keep the game from writing the key.
+   * Returns the written bytes if they are of the version of that build's class, and have every
+   * given field. Otherwise the given ones stay, unless an offset would then keep the game from
+   * writing the key.
    */
-  static Conversion orWritten(byte[] given, byte[] written) {
+  static Conversion orWritten(byte[] given, byte[] written, boolean isOwnVersion) {
     if (Arrays.equals(given, written)) {
       return new Conversion(written, "");
     }
     GivenJson before = new GivenJson(given);
     GivenJson after = new GivenJson(written);
     before.fields.removeAll(after.fields);
-    if (before.fields.isEmpty()) {
+    if (isOwnVersion && before.fields.isEmpty()) {
       return new Conversion(written, "");
+    }
+    if (after.timesWithOffsets.containsAll(before.timesWithOffsets)) {
+      return new Conversion(given, "");
     }
     return new Conversion(
         given,
-        after.timesWithOffsets.containsAll(before.timesWithOffsets)
-            ? ""
+        before.fields.isEmpty()
+            ? "it has a later version of the class. Give each time in UTC"
             : "it does not write %s so. Leave that out, or give each time in UTC"
                 .formatted(before.fields.iterator().next()));
   }

@@ -178,8 +178,13 @@ public final class Trials {
             use == null
                 ? new Conversion(written, "")
                 : use.convert(written, null, VersionMark.versionOfAny(value));
-        if (plain instanceof JsonCodec && made.bytes() != null && made.problem().isEmpty()) {
-          made = GivenJson.orWritten(value, made.bytes());
+        // The way up to this build's class and down again may discard what older builds use.
+        boolean isOwn = use == null || VersionMark.versionOfAny(value) == use.codec.range.newest();
+        if (made.bytes() != null && made.problem().isEmpty()) {
+          made =
+              plain instanceof JsonCodec
+                  ? GivenJson.orWritten(value, made.bytes(), isOwn)
+                  : isOwn ? made : new Conversion(value, "");
         }
       } else {
         // An application's own codec may read only a part, and not say so.

@@ -212,6 +212,26 @@ class OperatorsValuesTest {
     assertThat(stored("named/ada")).isEqualTo(given);
   }
 
+  record Ranked(long gold, long rank) {}
+
+  @Test
+  void aBuildWhoseMigrationDiscardsAFieldLeavesItInTheEarlierVersion() {
+    try (Leasehold first = member()) {
+      first.table("ranked", Codecs.json(Ranked.class)).put("bo", new Ranked(1, 1));
+    }
+    game.table(
+        "ranked",
+        Codecs.versioned(
+            Codecs.json(Purse.class),
+            Migration.json(1, up -> up.remove("rank"), down -> down.put("rank", 0))
+                .discarding("$.rank")));
+    String given = "{\"gold\":7,\"rank\":3}";
+
+    assertThat(cluster.run("put", "ranked/ada", given).status()).isZero();
+
+    assertThat(stored("ranked/ada")).isEqualTo(given);
+  }
+
   /** Its constructor runs when a member checks an operator's value. */
   record Purse(long gold) {
     static final AtomicReference<Runnable> WHILE_CHECKED = new AtomicReference<>(() -> {});
