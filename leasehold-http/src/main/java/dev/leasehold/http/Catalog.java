@@ -6,6 +6,7 @@ import dev.leasehold.Procedure;
 import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.access.TokenTable;
+import dev.leasehold.internal.api.OwnTables;
 import dev.leasehold.internal.value.TableNames;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Catalog {
   /** A table, and the form of its values. */
-  record Served<V>(Table<V> table, ValueForm<V> form) {}
+  record Served<V>(Table<V> table, ValueForm<V> form) {
+    String tagOf(V value) {
+      return form.tagOf(value, OwnTables.isUpgraded(table));
+    }
+  }
 
   /** A procedure, and the forms of its argument and its result. */
   record Offered<A, R>(Procedure<A, R> procedure, ValueForm<A> argument, ValueForm<R> result) {

@@ -70,7 +70,7 @@ final class KeyEvents<V> {
 
   private CompletableFuture<ByteBuf> written(
       @Nullable V value, @Nullable Throwable failure, Executor loop) {
-    long cost = value == null ? 0 : served.form().likelyCost();
+    long cost = value == null ? 0 : served.form().likelyCost(value);
     if (!room.tryReserve(cost)) {
       return onceThereIsRoom(cost, loop);
     }

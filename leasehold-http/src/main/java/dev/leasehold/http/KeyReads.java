@@ -36,7 +36,7 @@ final class KeyReads<V> {
     if (value == null) {
       return Fault.ABSENT.because("It was never written, or is deleted or expired").answer();
     }
-    String tag = served.form().tagOf(value);
+    String tag = served.tagOf(value);
     if (!condition.meetsMatch(tag)) {
       return Fault.PRECONDITION_FAILED.because("The key has another value").answer();
     }

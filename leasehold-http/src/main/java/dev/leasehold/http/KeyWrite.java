@@ -79,7 +79,7 @@ final class KeyWrite<V> implements Call {
     Object tree = Json.parseBody(body);
     String change = changeTo(tree);
     ValueForm.Received<V> received = served.form().receive(tree);
-    Answer done = Answer.empty(204).with("etag", served.form().tagOf(received.value()));
+    Answer done = Answer.empty(204).with("etag", served.tagOf(received.value()));
     return ending(update(change, received), done);
   }
 
@@ -110,7 +110,7 @@ final class KeyWrite<V> implements Call {
     if (condition.isEmpty()) {
       return;
     }
-    String tag = present == null ? null : served.form().tagOf(present);
+    String tag = present == null ? null : served.tagOf(present);
     if (!condition.meetsMatch(tag) || !condition.meetsNoneMatch(tag)) {
       throw new RefusedException(
           Fault.PRECONDITION_FAILED.name(), "Read the key again, and use a new Idempotency-Key");

@@ -16,6 +16,7 @@ import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.OutsideValues;
 import dev.leasehold.internal.version.VersionedCodec;
+import java.lang.reflect.Field;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** How clients see the values of one codec: as their JSON, or else as their bytes in Base64. */
@@ -120,6 +122,12 @@ final class ValueForm<V> {
   /** Returns the memory that writing its next value may take, or 0 if recent ones were small. */
   long likelyCost() {
     return likelyCost;
+  }
+
+  /** The same for a value that is at hand, and may be a small one among large. */
+  long likelyCost(V value) {
+    long cost = likelyCost;
+    return cost == 0 || Digest.ofAllFields(value, Capacity.SMALL_BYTES / 8).isPresent() ? 0 : cost;
   }
 
   /** Returns a tree for stored bytes, or null unless this build can read all of them. */
@@ -228,7 +236,7 @@ final class ValueForm<V> {
     if (present == null || !received.mayLeaveOut) {
       return null;
     } else if (received.tree == null) {
-      return tagOf(present).equals(tagOf(received.value))
+      return tagOf(present, true).equals(tagOf(received.value, true))
           ? null
           : "Nothing shows whether a value in this table's format leaves out a field";
     }
@@ -252,19 +260,24 @@ final class ValueForm<V> {
   /**
    * Returns a value's entity tag, with its quotes. It is of the contents, since their bytes may
    * differ between members: in the order of a hashed set, in a cipher's text, or by an unset field.
+   *
+   * @param isUpgraded false while members of 0.12.0 may have to match it, whose tags have neither
+   *     an order nor a version
    */
-  String tagOf(V value) {
-    OptionalLong digest =
-        value instanceof byte[]
-            ? OptionalLong.empty()
-            : Digest.ofStateAndOrder(
-                value,
-                shown instanceof JsonCodec<V> json ? json::storedFields : Comparison.ALL_FIELDS,
-                layout != null);
+  String tagOf(V value, boolean isUpgraded) {
+    Function<Class<?>, Field[]> kept =
+        shown instanceof JsonCodec<V> json ? json::storedFields : Comparison.ALL_FIELDS;
+    OptionalLong digest = OptionalLong.empty();
+    if (!(value instanceof byte[])) {
+      digest =
+          isUpgraded
+              ? Digest.ofStateAndOrder(value, kept, layout != null)
+              : Digest.ofState(value, kept, layout != null, field -> false);
+    }
     String tag =
         digest.isPresent()
             ? HexFormat.of().toHexDigits(digest.getAsLong())
             : TokenList.sha256(encode(value));
-    return '"' + tag + (isVersioned() ? "v" + version : "") + '"';
+    return '"' + tag + (isUpgraded && isVersioned() ? "v" + version : "") + '"';
   }
 }

@@ -8,6 +8,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Digest;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -62,6 +66,17 @@ class FormsTest {
       client.get("it/a", "If-None-Match", tag).is(200);
       client.put("it/a", first, KEY, newKey(), "If-Match", tag).is(412);
     }
+  }
+
+  @Test
+  void untilAnUpgradeHasEndedATagIsThatOfTheLastRelease() {
+    ValueForm<Map<String, Long>> form = new ValueForm<>(Codecs.json(new TypeReference<>() {}));
+    Map<String, Long> seats = new LinkedHashMap<>(Map.of("ada", 1L, "bo", 2L));
+    long earlier = Digest.ofState(seats, Comparison.ALL_FIELDS, true, field -> false).orElseThrow();
+
+    assertThat(form.tagOf(seats, false))
+        .contains(HexFormat.of().toHexDigits(earlier))
+        .isNotEqualTo(form.tagOf(seats, true));
   }
 
   @Test
