@@ -41,10 +41,10 @@ class BillingRelayTest {
         BillingRelay relay = new BillingRelay(member, url)) {
       Table<Player> players = member.table("player", Codecs.json(Player.class));
       players.put("ada", Player.NEW);
-      players.apply("ada", new Rules().buy(), new Rules.Order("sword", "sword-1"));
+      players.apply("ada", new Rules().buy(), new Rules.Order("sword", "sword:1"));
 
       String refused = posts.take();
-      assertThat(refused).contains("\"player\":\"ada\"", "\"item\":\"sword-1\"", "\"price\":30");
+      assertThat(refused).contains("\"player\":\"ada\"", "\"item\":\"sword:1\"", "\"price\":30");
       assertThat(posts.take()).isEqualTo(refused);
     } finally {
       billing.stop(0);
@@ -80,15 +80,15 @@ class BillingRelayTest {
         BillingRelay relay = new BillingRelay(member, url)) {
       Table<Player> players = member.table("player", Codecs.json(Player.class));
       players.put("ada", Player.NEW);
-      List<String> potions = List.of("potion-1", "potion-2", "potion-3", "potion-4", "potion-5");
+      List<String> potions = List.of("potion:1", "potion:2", "potion:3", "potion:4", "potion:5");
       potions.forEach(id -> players.apply("ada", new Rules().buy(), new Rules.Order("potion", id)));
       redirected.await();
       down.set(false);
-      players.apply("ada", new Rules().buy(), new Rules.Order("sword", "sword-1"));
+      players.apply("ada", new Rules().buy(), new Rules.Order("sword", "sword:1"));
 
       // A player's purchases come in order, so the sword is the last.
       String all = "";
-      while (!all.contains("sword-1")) {
+      while (!all.contains("sword:1")) {
         all += billed.take();
       }
       assertThat(all).contains(potions);

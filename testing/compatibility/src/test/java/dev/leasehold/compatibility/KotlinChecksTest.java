@@ -36,6 +36,8 @@ class KotlinChecksTest {
       @JvmInline value class Name(val text: String) { init { require(text != "") { "no name" } } }
       data class Offer(val gold: Gold, val price: Price, val tips: List<Gold>, val by: Name?)
       data class Hero(val level: UByte, val points: UInt, val id: ULong)
+      data class Bag(val items: List<String>)
+      data class Log(val took: kotlin.time.Duration)
       """;
 
   @Test
@@ -79,6 +81,22 @@ class KotlinChecksTest {
         assertThat(put(ada, hero.replace("200", "-56"))).isEqualTo(400);
         assertThat(put(ada, hero.replace("200", "256"))).isEqualTo(400);
       }
+    }
+  }
+
+  /** Shows known issues, and fails once one of them has been fixed. */
+  @Test
+  void aNullElementAndADurationsBitsPass(@TempDir Path folder) throws Exception {
+    Path source = Files.writeString(folder.resolve("offer.kt"), SOURCE);
+    try (URLClassLoader loader = KotlinTest.compile(source, folder.resolve("classes"))) {
+      Codec<?> bags = Codecs.json(loader.loadClass("Bag"));
+      assertThat(OutsideBytes.readFromClient(bags, json("{'items':[null]}")).value())
+          .as("Expected to fail: a client cannot put null into a List<String>")
+          .hasToString("Bag(items=[null])");
+      Codec<?> logs = Codecs.json(loader.loadClass("Log"));
+      assertThat(OutsideBytes.readFromClient(logs, json("{'took':2}")).value())
+          .as("Expected to fail: clients send a Duration in a unit, and not as its bits")
+          .hasToString("Log(took=1ns)");
     }
   }
 
