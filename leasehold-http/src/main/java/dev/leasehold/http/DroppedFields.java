@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An object of the value is compared with the one that the body has in its place, or in a list
  * with one that is like it. If there is none, it has been removed, moved or changed, and nothing
- * tells which. Its fields then count as dropped if any new object of its class lacks them.
+ * tells which. Its fields then count as dropped if an object lacks them that it may have become: a
+ * new one of its class, or one that differs from it only by lacking fields.
  */
 final class DroppedFields {
   /** A refusal names so many places. */
@@ -33,6 +34,14 @@ final class DroppedFields {
 
   /** For each kind, the names that all of the body's parts without a twin have. */
   private final Map<Object, Set<String>> namedByAllNew = new HashMap<>();
+
+  private final Set<Part> paired = new HashSet<>();
+
+  /** The contents of the body's paired parts, by their kinds and by the names that they have. */
+  private final Map<Object, Map<Set<String>, Set<Object>>> contentsOfPaired = new HashMap<>();
+
+  /** The names that each new part of an unknown class has. */
+  private final Set<Set<String>> namedByUnknown = new HashSet<>();
 
   private final Set<String> dropped = new TreeSet<>();
 
@@ -62,9 +71,18 @@ final class DroppedFields {
     }
     for (Part sent : body.all) {
       Queue<Part> alike = unpaired.get(sent.likeness());
+      Set<String> names = sent.fields.keySet();
       if (alike != null && !alike.isEmpty()) {
         twins.put(alike.remove(), sent);
+        paired.add(sent);
+        contentsOfPaired
+            .computeIfAbsent(sent.kind, unused -> new HashMap<>())
+            .computeIfAbsent(names, unused -> new HashSet<>())
+            .add(sent.seenThrough(names));
       } else {
+        if (sent.isOfUnknownKind() && !names.isEmpty()) {
+          namedByUnknown.add(names);
+        }
         namedByAllNew
             .computeIfAbsent(sent.kind, unused -> new HashSet<>(sent.fields.keySet()))
             .retainAll(sent.fields.keySet());
@@ -74,9 +92,9 @@ final class DroppedFields {
 
   private void check(Part part) {
     Part twin = twins.get(part);
-    Part sent = twin != null ? twin : inPlaceOf(part);
+    Part sent = twin != null || paired.contains(body.at(part.place)) ? twin : inPlaceOf(part);
     boolean isSurelyIt = twin != null || (sent != null && !part.isInList());
-    Set<String> named = isSurelyIt ? null : namedByAllNew.get(part.kind);
+    Set<String> named = isSurelyIt ? null : namedByAllItMayBe(part);
     part.fields.forEach(
         (name, content) -> {
           boolean isLeftOut =
@@ -86,6 +104,25 @@ final class DroppedFields {
             add(part.place + "." + name);
           }
         });
+  }
+
+  /** Returns those of a part's names that every object has which it may have become. */
+  private Set<String> namedByAllItMayBe(Part part) {
+    Set<String> own = part.fields.keySet();
+    Set<String> named = new HashSet<>(own);
+    named.retainAll(namedByAllNew.getOrDefault(part.kind, own));
+    contentsOfPaired
+        .getOrDefault(part.kind, Map.of())
+        .forEach(
+            (names, contents) -> {
+              if (!names.containsAll(named) && contents.contains(part.seenThrough(names))) {
+                named.retainAll(names);
+              }
+            });
+    if (part.isOfUnknownKind()) {
+      namedByUnknown.stream().filter(own::containsAll).forEach(named::retainAll);
+    }
+    return named;
   }
 
   /** An object that lacks its type id has no layout, and its class shows only once it is read. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and rows of one tree, which are the parts that can lack a field. */
@@ -35,11 +36,23 @@ final class Parts {
       kind =
           layout.sort == Layout.Sort.OPAQUE
               ? Objects.requireNonNullElse(fields.get(FieldTrees.TYPE), pattern)
-              : layout;
+              : Objects.requireNonNullElse(layout.outline.type(), layout);
     }
 
     boolean isInList() {
       return !place.equals(pattern);
+    }
+
+    /** Whether nothing tells its class. */
+    boolean isOfUnknownKind() {
+      return kind.equals(pattern);
+    }
+
+    /** Returns what a client sees of it that knows only some names. */
+    Object seenThrough(Set<String> names) {
+      Map<String, @Nullable Object> seen = new HashMap<>(fields);
+      seen.keySet().retainAll(names);
+      return Objects.requireNonNull(withoutEmpty(seen));
     }
 
     /** Equal for two parts that stand alike, and differ at most in fields that hold nothing. */

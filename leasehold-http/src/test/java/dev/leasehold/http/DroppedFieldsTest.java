@@ -136,6 +136,26 @@ class DroppedFieldsTest {
         "$.chest.top.gems");
   }
 
+  record Loose(JsonNode hand, List<JsonNode> bag) {}
+
+  @Test
+  void soDoesOneThatNoLayoutDescribes() {
+    game.member.table("it", Codecs.json(Loose.class));
+    refuses(
+        "{'hand':{'name':'axe','gems':7},'bag':[]}",
+        "{'hand':null,'bag':[{'name':'ax'}]}",
+        "$.hand.gems");
+    takes("{'hand':1,'bag':[{'name':'a','stats':{'x':1}}]}", "{'hand':1,'bag':[{'name':'a','stats':{'x':2}}]}");
+  }
+
+  @Test
+  void anItemThatIsKeptMayBeEitherOfTwoThatItsClientCannotTellApart() {
+    game.member.table("it", Codecs.json(Worn.class));
+    String axe = "{'name':'axe','gems':7}";
+    refuses("{'bag':[{'name':'axe'}," + axe + "]}", "{'bag':[{'name':'axe'}]}", "$.bag[1].gems");
+    takes("{'bag':[" + axe + ",{'name':'cap'}]}", "{'bag':[{'name':'cap'}]}");
+  }
+
   @Test
   void aClientMayLeaveOutWhatIsUnsetAndRemoveWhatItSees() {
     game.member.table("it", Codecs.json(Worn.class));
