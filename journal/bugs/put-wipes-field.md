@@ -17,6 +17,8 @@ A later test of the connectors found that a field counted as unset if it had the
 
 A test of this fix found three more cases. `SoldTwinWipesKeptItem`: an old client sold one of two swords that it could not tell apart, and the other lost its gems. `RemovedItemIsCalledDroppedField`: an item that had only moved up in its list was taken for the removed one. Both came with the fix. A removed object is now compared with each that differs from it only by lacking fields, and not with whatever stands at its index. In `MovedItemLosesItsField` an object that no layout describes had moved. It is now compared with each new one that has only some of its names.
 
+The same test found two costs of the search. It kept each object's path as a text, so a long name above 10,000 objects filled the heap (`LongNameInPutFillsHeap`). Places now share their steps. And it filed objects by a map's own hash, which is the same for many tiles of a grid, so a large `PUT` timed out (`LargePutWithoutNullsNeverLands`). A token without `read` still needs `drop-fields=true` for a class that does not list its fields (`WriteOnlyTokenCannotPutWholeValue`), since any other answer would depend on the key.
+
 **Tests.** `DroppedFieldsTest`, all of whose cases failed before, but for two that guard against needless refusals, and the programs. `ValuesTest` expected that a field may be left out of one item of a list if another has it, and now expects the refusal.
 
 **Cost.** A body that names every field costs as before. Any other takes two more passes over the value. In Protocol Buffers, setting a field to its default needs `drop-fields=true`, since the bytes are those of a client that lacks the field.

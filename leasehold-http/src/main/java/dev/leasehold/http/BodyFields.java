@@ -35,8 +35,9 @@ final class BodyFields {
       }
 
       @Override
-      void opaqueArray(List<@Nullable Object> elements) {
-        mayLeaveOut = true;
+      void opaqueArray(List<@Nullable Object> elements, Layout layout) {
+        // An array in a field of any type is a list, and no row.
+        mayLeaveOut = mayLeaveOut || !layout.outline.kind().equals("any");
       }
     }.through(body, root);
   }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,8 @@ final class DroppedFields {
 
   private final Parts present;
   private final Parts body;
-  private final Parts kept;
+  private final Supplier<Parts> findKept;
+  private @Nullable Parts kept;
 
   /** For a part of the value, the one of the body that is like it. */
   private final Map<Part, Part> twins = new HashMap<>();
@@ -45,10 +47,10 @@ final class DroppedFields {
 
   private final Set<String> dropped = new TreeSet<>();
 
-  private DroppedFields(Parts present, Parts body, Parts kept) {
+  private DroppedFields(Parts present, Parts body, Supplier<Parts> kept) {
     this.present = present;
     this.body = body;
-    this.kept = kept;
+    findKept = kept;
   }
 
   /**
@@ -56,12 +58,18 @@ final class DroppedFields {
    *
    * @param kept the body, as its class writes it
    */
-  static Set<String> in(Parts present, Parts body, Parts kept) {
+  static Set<String> in(Parts present, Parts body, Supplier<Parts> kept) {
     DroppedFields search = new DroppedFields(present, body, kept);
     search.pairUp();
     present.all.forEach(search::check);
     present.arrays.forEach(search::checkRow);
     return search.dropped;
+  }
+
+  /** Few searches need it. */
+  private Parts kept() {
+    kept = kept != null ? kept : findKept.get();
+    return kept;
   }
 
   private void pairUp() {
@@ -100,7 +108,7 @@ final class DroppedFields {
           boolean isLeftOut =
               (sent != null && !sent.fields.containsKey(name))
                   || (named != null && !named.contains(name));
-          if (isLeftOut && isSet(part, name, content, sent)) {
+          if (isLeftOut && dropped.size() < MOST_PLACES && isSet(part, name, content, sent)) {
             add(part.place + "." + name);
           }
         });
@@ -132,7 +140,7 @@ final class DroppedFields {
         || sent.layout.sort != Layout.Sort.OPAQUE
         || part.layout.sort == Layout.Sort.OPAQUE) {
       return body.inPlaceOf(part);
-    } else if (kept.inPlaceOf(part) == null) {
+    } else if (dropped.size() < MOST_PLACES && kept().inPlaceOf(part) == null) {
       add("the type of " + part.place);
     }
     return sent;
@@ -151,7 +159,7 @@ final class DroppedFields {
       return !Objects.equals(content, Json.parse(constant.getBytes(StandardCharsets.UTF_8)));
     }
     // Nothing lists its default, but the class has filled that in where the body lacks the field.
-    Part filled = sent == null || sent.fields.containsKey(name) ? null : kept.at(sent.place);
+    Part filled = sent == null || sent.fields.containsKey(name) ? null : kept().at(sent.place);
     if (filled != null && filled.fields.containsKey(name)) {
       return !Objects.equals(content, filled.fields.get(name));
     }
@@ -159,9 +167,9 @@ final class DroppedFields {
   }
 
   /** An array is a row if the class makes it longer than the client has. */
-  private void checkRow(String place, List<@Nullable Object> elements) {
+  private void checkRow(Place place, List<@Nullable Object> elements) {
     List<?> sent = body.arrays.get(place);
-    List<?> filled = kept.arrays.get(place);
+    List<?> filled = kept().arrays.get(place);
     if (sent != null && filled != null) {
       for (int i = sent.size(); i < Math.min(filled.size(), elements.size()); i++) {
         if (!Objects.equals(elements.get(i), filled.get(i))) {

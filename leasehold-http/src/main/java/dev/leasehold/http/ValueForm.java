@@ -241,12 +241,13 @@ final class ValueForm<V> {
           : "Nothing shows whether a value in this table's format leaves out a field";
     }
     Layout root = Objects.requireNonNullElse(layout, Layout.OPAQUE);
-    Parts body = new Parts(received.tree, root);
+    Place top = new Place();
+    Parts body = new Parts(received.tree, root, top);
     Set<String> dropped =
         DroppedFields.in(
-            new Parts(treeOf(present), root),
+            new Parts(treeOf(present), root, top),
             body,
-            layout == null ? body : new Parts(treeOf(received.value), root));
+            () -> layout == null ? body : new Parts(treeOf(received.value), root, top));
     if (dropped.isEmpty()) {
       return null;
     }

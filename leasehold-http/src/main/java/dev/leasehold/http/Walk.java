@@ -22,7 +22,7 @@ abstract class Walk {
   void object(Map<String, @Nullable Object> fields, Layout layout) {}
 
   /** Sees an array that no layout describes, before its elements. */
-  void opaqueArray(List<@Nullable Object> elements) {}
+  void opaqueArray(List<@Nullable Object> elements, Layout layout) {}
 
   /** Returns where the walk is, as in {@code $.items[2].price}. */
   final String place() {
@@ -31,11 +31,9 @@ abstract class Walk {
     return place.toString();
   }
 
-  /** Returns the same without the numbers of elements, as in {@code $.items[].price}. */
-  final String pattern() {
-    StringBuilder pattern = new StringBuilder("$");
-    steps.forEach(step -> pattern.append(step instanceof Integer ? "[]" : "." + step));
-    return pattern.toString();
+  /** Returns the same below a root, or its pattern. */
+  final Place placeBelow(Place root, boolean asPattern) {
+    return root.below(steps, asPattern);
   }
 
   @SuppressWarnings("unchecked") // Json makes no other maps and lists.
@@ -75,7 +73,7 @@ abstract class Walk {
       }
       object(fields, layout);
     } else if (layout.sort == Layout.Sort.OPAQUE) {
-      opaqueArray(elements);
+      opaqueArray(elements, layout);
     }
     for (int i = 0; i < elements.size(); i++) {
       Layout inner = i < places.size() ? places.get(i).layout : layout.element();

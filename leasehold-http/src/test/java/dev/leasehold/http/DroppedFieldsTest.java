@@ -30,11 +30,14 @@ import dev.leasehold.Codecs;
 import dev.leasehold.protobuf.ProtobufCodec;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -145,7 +148,9 @@ class DroppedFieldsTest {
         "{'hand':{'name':'axe','gems':7},'bag':[]}",
         "{'hand':null,'bag':[{'name':'ax'}]}",
         "$.hand.gems");
-    takes("{'hand':1,'bag':[{'name':'a','stats':{'x':1}}]}", "{'hand':1,'bag':[{'name':'a','stats':{'x':2}}]}");
+    takes(
+        "{'hand':1,'bag':[{'name':'a','stats':{'x':1}}]}",
+        "{'hand':1,'bag':[{'name':'a','stats':{'x':2}}]}");
   }
 
   @Test
@@ -154,6 +159,32 @@ class DroppedFieldsTest {
     String axe = "{'name':'axe','gems':7}";
     refuses("{'bag':[{'name':'axe'}," + axe + "]}", "{'bag':[{'name':'axe'}]}", "$.bag[1].gems");
     takes("{'bag':[" + axe + ",{'name':'cap'}]}", "{'bag':[{'name':'cap'}]}");
+  }
+
+  @Test
+  void aLongNameAboveManyObjectsIsHeldOnce() {
+    // A path for each of these objects would take 4 GB.
+    String items = String.join(",", Collections.nCopies(50_000, "{'name':'a'}"));
+    Parts parts =
+        new Parts(
+            Json.parse(
+                ("{'" + "n".repeat(40_000) + "':[" + items + "]}")
+                    .replace('\'', '"')
+                    .getBytes(UTF_8)),
+            Layout.OPAQUE,
+            new Place());
+    assertThat(parts.all.get(1).pattern).isSameAs(parts.all.get(50_000).pattern);
+  }
+
+  @Test
+  void theTilesOfAGridHaveHashesOfTheirOwn() {
+    String tiles =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "{\"x\":%d,\"y\":%d}".formatted(i % 100, i / 100))
+            .collect(Collectors.joining(",", "[", "]"));
+    Parts parts = new Parts(Json.parse(tiles.getBytes(UTF_8)), Layout.OPAQUE, new Place());
+    assertThat(parts.all.stream().map(part -> part.likeness().hashCode()).distinct().count())
+        .isGreaterThan(9_900);
   }
 
   @Test
