@@ -29,6 +29,8 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [The library batches by itself](calls/batches.md)
 - [An owner with a backlog](calls/backlogs.md)
 - [Unrelated writes share a commit](calls/pools.md)
+- [The id of an unknown outcome carries its call](calls/ids-that-carry-their-call.md)
+- [The last second of an id's retention](calls/last-second-of-retention.md)
 
 ## Leases, owners and the directory
 
@@ -158,6 +160,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A codec that stores state](values/stored-state.md)
 - [The cluster keeps each table's fields](values/table-entries.md)
 - [One rule for fields that a build does not know](values/unknown-fields.md)
+- [One entry for each declared version](values/one-entry-for-each-version.md)
 
 ## History, feeds, timers and tools for operators
 
@@ -183,6 +186,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Latencies, outcomes, the dashboard and the alerts](features/metrics.md)
 - [Every slow call says where its time went](features/slow-calls.md)
 - [One fetch for many watches, and timers that pass a backlog](features/shared-watches.md)
+- [Indexes that know their fields' types](features/typed-indexes.md)
 
 ## Connections and messages
 

@@ -47,3 +47,4 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [trace-index-queries.patch](trace-index-queries.patch) | Its base is 1e8f2c74 | [indexes](../features/indexes.md#where-the-slow-queries-waited) |
 | [wide-lanes.patch](wide-lanes.patch) | See its entry | [orphan-burst](../ownership/orphan-burst.md) |
 | [large-store-run.patch](large-store-run.patch) | 6766a5dd | [long-moves](../store/long-moves.md). It is the script for timing moves and backups at 30 million rows, and has not been run. It needs helper programs that are not in this repository, in the folder `ST` |
+| [joined-index-definitions.patch](joined-index-definitions.patch) | See its entry | [typed-indexes](../features/typed-indexes.md) |

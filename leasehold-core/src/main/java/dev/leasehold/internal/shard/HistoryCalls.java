@@ -9,6 +9,7 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.HistorySetting;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,8 +50,10 @@ final class HistoryCalls {
             ListHistory::new,
             answers -> {
               List<HistorySetting> newest = newestIn(answers);
+              List<Set<HistorySetting>> held =
+                  answers.stream().map(answer -> Set.copyOf(settingsIn(answer))).toList();
               for (HistorySetting setting : newest) {
-                if (!answers.stream().allMatch(answer -> settingsIn(answer).contains(setting))) {
+                if (!held.stream().allMatch(each -> each.contains(setting))) {
                   rounds.next(set(parts, setting, unused -> list(parts, rounds, reply)));
                   return;
                 }
