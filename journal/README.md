@@ -288,3 +288,5 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Following 0.12.0's manual as a newcomer](releases/testers-0.12.0-manual.md)
 - [The last test of 0.12.0's upgrade, stored data and first steps](releases/testers-0.12.0-release.md)
 - [Fresh seeds of the simulation on 0.12.0](releases/seeds-0.12.0.md)
+- [The first tests of 0.13.0](releases/testers-0.13.0-first.md)
+- [Where the bugs of 0.12.0 stand](releases/bugs-0.13.0.md)

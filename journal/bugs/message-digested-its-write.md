@@ -1,6 +1,6 @@
 # An exception's message digested its whole write
 
-**Found by** a model-run test of [the fix](other-call-under-exceptions-id.md) that put digests into ids: `TimedOutWritesEndLate`. It was never released.
+**Found by** a model-run test of [the fix](other-call-under-exceptions-id.md) that put digests into ids: `TimedOutWritesEndLate`, `TimedOutPutAllStallsHealthyShard`. It was never released.
 
 **How it showed.** A shard paused under 150 asynchronous puts of large values. Their callers heard of a timeout of 2 s after 3.8 s.
 
