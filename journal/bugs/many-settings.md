@@ -8,4 +8,6 @@
 
 **Tests.** `ManySettingsTest`, `FactsCopyTest`.
 
-**Cost.** Three new messages, which smaller clusters never send. `HistorySettings` still lists all, but only the test kit's contract asks for that.
+**Cost.** Three new messages, which smaller clusters never send.
+
+**What is left.** `HistorySettings` still lists all settings, and each `keepFor`, `keptFor` and call that manages an index asks for it. A first reading took the test kit for its only user, which was wrong. Those calls cost more with each setting, and time out once the list passes 64 MiB. `KnownSizeIssuesTest` shows that. They should ask for one name, or for one table's settings.

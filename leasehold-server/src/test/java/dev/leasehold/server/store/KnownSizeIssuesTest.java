@@ -2,12 +2,35 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of the known issues. Each says what should hold, and is expected to fail. */
 class KnownSizeIssuesTest {
+  @Test
+  void theListOfSettingsThatKeepForAsksForFitsIntoAMessage() {
+    try (TestShards cluster = new TestShards(1)) {
+      ShardHistory history =
+          cluster.shards.get(0).roles.get(0).state().keepers.get(ShardHistory.class);
+      // Each stands for some hundreds of topics.
+      for (int i = 0; i < 1200; i++) {
+        history.keep(new HistorySetting(Feeds.eventsOf(i + "x".repeat(60_000)), 1, 1, 60_000, 0));
+      }
+
+      Message answer = cluster.call(0, new ListHistory(cluster.map())).join();
+
+      assertThat(Wire.toBytes(out -> Messages.put(out, answer)).length)
+          .as("This now holds, so take it off the known issues")
+          .isGreaterThan(Message.MAX_BYTES);
+    }
+  }
+
   @Test
   void aTopicIsForgottenLongAfterItsLastEventHasBeenDropped() {
     HistoryTables tables = new HistoryTables();
