@@ -30,12 +30,13 @@ public final class TokensCommand {
           + " as in run:deposit:player,guild.";
 
   private static final String WAITING =
-      "No token works, since a restore or a repair may have undone changes to them. Withdraw or mend"
+      "a restore or a repair may have undone changes to them. Withdraw or mend"
           + " any that should not be as listed, and run `leasehold tokens confirm`.";
 
   record Line(String name, int secrets, List<String> rights) {}
 
-  record Listing(List<Line> tokens, boolean awaitConfirmation) implements Report {
+  record Listing(List<Line> tokens, boolean awaitConfirmation, boolean areRefused)
+      implements Report {
     @Override
     public void print(Terminal terminal) {
       if (tokens.isEmpty()) {
@@ -47,7 +48,9 @@ public final class TokensCommand {
             line -> row(line.name, line.secrets, String.join(" ", line.rights)));
       }
       if (awaitConfirmation) {
-        terminal.line(WAITING);
+        terminal.line(
+            (areRefused ? "No token works, since " : "They work until this upgrade has ended, but ")
+                + WAITING);
       }
     }
   }
@@ -90,11 +93,13 @@ public final class TokensCommand {
   }
 
   private static Listing listingOf(TokenTable tokens) {
+    boolean areWaiting = tokens.areWaiting();
     return new Listing(
         tokens.list().stream()
             .map(token -> new Line(token.name(), token.digests().size(), token.rights()))
             .toList(),
-        tokens.areWaiting());
+        areWaiting,
+        areWaiting && tokens.isUpgraded());
   }
 
   @CommandLine.Command(
