@@ -490,6 +490,18 @@ class MovedFieldTest {
     assertThatThrownBy(() -> codec.decode(unmoved)).hasMessageContainingAll("gold", "former name");
   }
 
+  @Test
+  void oneThatRenamesAnotherFieldLeavesTheMoveToTheSetter() {
+    Migration renames =
+        Migration.json(
+            1,
+            json -> json.set("name", json.remove("nick")),
+            json -> json.set("nick", json.remove("name")));
+    Codec<Third> codec = Codecs.versioned(Codecs.json(Third.class), renames);
+    Third ada = codec.decode("{\"nick\":\"Ada\",\"gold\":100}".getBytes(UTF_8));
+    assertThat(ada.getWallet().gold()).isEqualTo(100);
+  }
+
   private static void scale(ObjectNode player, LongUnaryOperator by) {
     player.withObject("/wallet").put("gold", by.applyAsLong(player.at("/wallet/gold").asLong()));
   }

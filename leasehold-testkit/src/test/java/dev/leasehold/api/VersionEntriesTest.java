@@ -308,6 +308,24 @@ class VersionEntriesTest {
     assertThat(member().table("hero", only1(WeakHero.class)).get("ada").lives).isEqualTo(3);
   }
 
+  static final class Newcomer {
+    public long fame;
+  }
+
+  static final class Mortal {
+    public long fame;
+    public int lives = 3;
+  }
+
+  @Test
+  void aFunctionUpMayNotForgetAnAddedFieldThatHasItsDefault() {
+    member().table("hero", Codecs.json(Newcomer.class));
+    member().table("hero", Codecs.json(Mortal.class)).put("ada", new Mortal());
+    Table<Other> heroes = member().table("hero", both(Other.class));
+
+    assertThatThrownBy(() -> heroes.get("ada")).hasMessageContaining("lives");
+  }
+
   record Strict(int fame, UUID guild) {}
 
   record Lax(Integer fame, String guild) {}

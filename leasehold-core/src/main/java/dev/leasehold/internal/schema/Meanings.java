@@ -304,7 +304,7 @@ final class Meanings {
     return "null".equals(json) || "0".equals(json) || "false".equals(json) || "0.0".equals(json);
   }
 
-  private static boolean isEmpty(Span part) {
+  static boolean isEmpty(Span part) {
     return isZero(part) || (part.parts().isEmpty() && part.text().isEmpty());
   }
 

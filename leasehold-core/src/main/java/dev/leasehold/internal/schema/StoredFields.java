@@ -117,7 +117,7 @@ public final class StoredFields {
     return without(Stream.concat(fields.stream(), ignored.stream()).filter(this::isDropped));
   }
 
-  /** Returns the paths of the unset fields that some build lacks. */
+  /** Returns the paths of the unset fields that some build lacks, if they are empty too. */
   Set<String> unsetGuests() {
     return unset().map(Field::path).collect(Collectors.toSet());
   }
@@ -130,7 +130,7 @@ public final class StoredFields {
     return fields.stream()
         .filter(field -> field.line != null && field.line.notes().contains(Line.Note.LEFT_OUT))
         .filter(field -> !field.isColumn() || field.index + 1 == field.holder.parts().size())
-        .filter(field -> !isSet(field));
+        .filter(field -> !isSet(field) && Meanings.isEmpty(field.span()));
   }
 
   private byte[] without(Stream<Field> some) {

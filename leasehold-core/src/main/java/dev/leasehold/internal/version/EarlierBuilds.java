@@ -7,7 +7,10 @@ public interface EarlierBuilds {
   /** For a codec that no table has. */
   EarlierBuilds NONE = new EarlierBuilds() {};
 
-  /** Returns the paths of the added fields that a value of version 0 has, and has left unset. */
+  /**
+   * Returns the paths of the added fields that a value of version 0 has, and has left unset and
+   * empty.
+   */
   default Set<String> unsetIn(byte[] json) {
     return Set.of();
   }

@@ -14,6 +14,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -134,6 +135,32 @@ final class FormerNames {
       before = renamed("$", before, isSource, name);
       after = renamed("$", after, use::equals, name);
     }
+  }
+
+  /**
+   * Returns a stored object with what its class has changed in reading the functions' result,
+   * unless the functions have changed any of those fields too.
+   */
+  static Optional<byte[]> withMoves(byte[] stored, byte[] raised, byte[] written) {
+    JsonNode after = JsonTrees.read(raised);
+    JsonNode read = JsonTrees.read(written);
+    if (!(JsonTrees.read(stored) instanceof ObjectNode object) || !read.isObject()) {
+      return Optional.empty();
+    }
+    Set<String> names = new TreeSet<>();
+    after.fieldNames().forEachRemaining(names::add);
+    read.fieldNames().forEachRemaining(names::add);
+    names.removeIf(name -> after.path(name).equals(read.path(name)));
+    for (String name : names) {
+      if (!object.path(name).equals(after.path(name))) {
+        return Optional.empty();
+      } else if (read.has(name)) {
+        object.set(name, read.get(name));
+      } else {
+        object.remove(name);
+      }
+    }
+    return Optional.of(JsonTrees.write(object));
   }
 
   private static JsonNode renamed(String path, JsonNode json, Predicate<Use> isMeant, String to) {

@@ -225,7 +225,8 @@ public final class VersionedCodec<V> implements Codec<V> {
       byte[] rewritten =
           Collections.disjoint(used, names.moved)
               ? names.renamed(stored, raised, written)
-              : plain.encode(StrictReads.read(reader, stored, false));
+              : FormerNames.withMoves(stored, raised, written)
+                  .orElseGet(() -> plain.encode(StrictReads.read(reader, stored, false)));
       V other = StrictReads.read(reader, raised(rewritten, origin, range.newest(), false), false);
       if (StrictReads.difference(plain, value, other) == null) {
         return;
