@@ -8,4 +8,4 @@
 
 **Cost.** That walk, only in a table that has had large values of late.
 
-**Test.** `ConnectionsTest.watchersWaitForRoomAndLeaveSomeForRequests`.
+**Test.** `FormsTest.aSmallValueAmongLargeOnesNeedsNoRoom`, which needs the new method to compile. A case with real sockets passed without the fix too, and was dropped, so only the program shows the whole.

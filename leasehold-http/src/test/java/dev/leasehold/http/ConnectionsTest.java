@@ -205,10 +205,6 @@ class ConnectionsTest {
         client.get("note/other").is(200);
         Thread.sleep(10);
       }
-      game.notes.put("small", "few");
-      try (Socket small = send(client, watch("small"))) {
-        readUntil(small, "few");
-      }
       List<Callable<Integer>> reads = new ArrayList<>();
       watchers.forEach(each -> reads.add(() -> countUntil(each, '!')));
       for (Future<Integer> read : readers.invokeAll(reads)) {

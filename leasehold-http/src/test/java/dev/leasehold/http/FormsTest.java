@@ -80,6 +80,16 @@ class FormsTest {
   }
 
   @Test
+  void aSmallValueAmongLargeOnesNeedsNoRoom() {
+    ValueForm<String> form = new ValueForm<>(Codecs.string());
+    String large = "x".repeat(4_000_000);
+    assertThat(form.json(large)).hasSizeGreaterThan(large.length());
+
+    assertThat(form.likelyCost(large)).isGreaterThan(large.length());
+    assertThat(form.likelyCost("few")).isZero();
+  }
+
+  @Test
   void eachUseOfAGenericSealedTypeHasItsOwnSchema() {
     game.member.table("it", Codecs.json(new TypeReference<Result<Long>>() {}));
     game.member.table("other", Codecs.json(new TypeReference<Result<Boolean>>() {}));

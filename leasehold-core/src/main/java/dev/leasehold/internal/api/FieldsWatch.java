@@ -11,6 +11,7 @@ import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Versions;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -22,6 +23,9 @@ final class FieldsWatch extends EntryWatch {
 
   private final OwnedTable table;
   private volatile boolean isScanning;
+
+  /** Counts the pages that its scans have read. */
+  final AtomicLong pagesScanned = new AtomicLong();
 
   /** What a scan has found in no value, if one has ended. */
   private volatile @Nullable MovedFields scanned;
@@ -86,6 +90,7 @@ final class FieldsWatch extends EntryWatch {
               page -> {
                 page.forEach(
                     item -> moved.oneIn(item.bytes()).ifPresent(path -> refuse(item.name(), path)));
+                pagesScanned.incrementAndGet();
                 return !verdict.isDone();
               });
       scanned = moved;

@@ -11,6 +11,7 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.internal.schema.Encodings;
 import dev.leasehold.internal.schema.OpenSchemas;
@@ -36,6 +37,9 @@ import org.slf4j.Logger;
 
 /** Opens a member's tables, and checks each codec against its table's entry first. */
 final class OpenTables {
+  /** How long a scan for moved fields may take for a page, while a table waits for it. */
+  private static final long SCAN_PATIENCE_NANOS = 5 * Timing.SECOND_NANOS;
+
   private static final Logger LOG = Logs.of(OpenTables.class);
 
   private record Opening(String table, Codec<?> codec) {}
@@ -154,6 +158,11 @@ final class OpenTables {
     Opening opening = new Opening(name, codec);
     FieldsWatch check = check(gate, opening, new TableSchema(name, codec));
     String refusal = refusalBy(gate, check.verdict, check.deadlineNanos);
+    // A service must not start, and then fail its writes, while a large table is being scanned.
+    for (long seen = 0; refusal == null && mayWait(gate) && check.pagesScanned.get() > seen; ) {
+      seen = check.pagesScanned.get();
+      refusal = refusalBy(gate, check.verdict, gate.clock.nanos() + SCAN_PATIENCE_NANOS);
+    }
     if (refusal != null) {
       forget(opening, check);
       throw new CodecException(refusal, null);
