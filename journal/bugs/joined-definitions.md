@@ -16,3 +16,5 @@ Found by a model-run test of the [fix for raw JSON](index-read-raw-json.md), whi
 **Cost.** Any change of an indexed field's default or aliases builds the index again, and both are kept during that deploy.
 
 **Tests.** `FilingTest`, `OpenIndexTest.anotherBuildsDefinitionIsDroppedOnlyOnceNoMemberCanNeedIt` and `IndexTypesTest.aProcessWithoutTheClassAsksTheDefinitionOfTheBuildsThatRun`.
+
+The same test's `RenamedMapKeyLeavesRanking`, in which a map's key was an enum constant with an alias, passes since the definitions were reworked.

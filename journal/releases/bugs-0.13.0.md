@@ -102,24 +102,16 @@ Some fixes leave a narrower case, which the [known issues](../../docs/known-issu
 
 ## Found since
 
-59 of 76 are fixed.
+68 of 77 are fixed.
 
 | Program | State | Told in |
 |---|---|---|
 | `AddedOptionalStopsMigration` | **Not begun** |  |
 | `CanaryBeginsSeasonAtVersionZero` | **Not begun** |  |
-| `LargePutWithoutNullsNeverLands` | **Not begun** | [put-wipes-field](../bugs/put-wipes-field.md) |
-| `LongNameInPutFillsHeap` | **Not begun** | [put-wipes-field](../bugs/put-wipes-field.md) |
-| `MovedItemLosesItsField` | **Not begun** | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `OtherServicesMigrationLocksOutOldBuild` | **Not begun** |  |
-| `RebuildLetsOldMemberBackIn` | **Not begun** |  |
-| `RemovedItemIsCalledDroppedField` | **Not begun** | [put-wipes-field](../bugs/put-wipes-field.md) |
+| `RebuildLetsOldMemberBackIn` | **Not begun** | [rebuild-in-roll-locks-out](../bugs/rebuild-in-roll-locks-out.md) |
 | `RepairInUpgradeRevivesToken` | **Not begun** |  |
-| `ScanForMovedFieldOutlastsStart` | **Not begun** |  |
-| `SetterLocksOutPlayersInMigration` | **Not begun** |  |
-| `SoldTwinWipesKeptItem` | **Not begun** | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `TokensShardStopsAllHttp` | **Not begun** |  |
-| `UnsetFieldEndsCheckOfMigration` | **Not begun** |  |
 | `VersionDropsSetterUnscanned` | **Not begun** |  |
 | `WarmCommandHangsItsCaller` | **Not begun** |  |
 | `WriteOnlyTokenCannotPutWholeValue` | **Not begun** | [put-wipes-field](../bugs/put-wipes-field.md) |
@@ -145,12 +137,15 @@ Some fixes leave a narrower case, which the [known issues](../../docs/known-issu
 | `IndexKeepsTypeOfOldVersion` | Fixed | [joined-definitions](../bugs/joined-definitions.md) |
 | `KeysTimersHideFailingOne` | Fixed | [keys-timers-cut-before-sorting](../bugs/keys-timers-cut-before-sorting.md) |
 | `KotlinUnsignedRanksLast` | Fixed | [client-bytes-read-as-stored](../bugs/client-bytes-read-as-stored.md) |
+| `LargePutWithoutNullsNeverLands` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
+| `LongNameInPutFillsHeap` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `LongRefusalCostsLease` | Fixed | [large-transaction-costs-lease](../bugs/large-transaction-costs-lease.md) |
 | `ManySettingsStallMember` | Fixed | [many-settings-stall-member](../bugs/many-settings-stall-member.md) |
 | `ManySubtypesRefuseIndex` | Fixed | [subtypes-in-indexes](../bugs/subtypes-in-indexes.md) |
 | `MigrateDiscardsNextVersionsField` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
 | `MigrateOutrunsCheckOfIndex` | Fixed | [index-check-of-migrations](../bugs/index-check-of-migrations.md) |
 | `MoveInRollEndsOldReplicas` | Fixed | [move-in-roll-ends-old-replicas](../bugs/move-in-roll-ends-old-replicas.md) |
+| `MovedItemLosesItsField` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `OldAliasMisfilesNewField` | Fixed | [joined-definitions](../bugs/joined-definitions.md) |
 | `PastShowsRenewedKeyAbsent` | Fixed | [renewed-key-absent-in-past](../bugs/renewed-key-absent-in-past.md) |
 | `PendingMigrationSlowsQueries` | Fixed | [index-check-of-migrations](../bugs/index-check-of-migrations.md) |
@@ -160,25 +155,31 @@ Some fixes leave a narrower case, which the [known issues](../../docs/known-issu
 | `PutInDeployDropsGivenField` | Fixed | [operators-values](../bugs/operators-values.md) |
 | `PutOfFileTakesTextForNumber` | Fixed | [operators-values](../bugs/operators-values.md) |
 | `PutResetsFieldWithDerivedDefault` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
-| `RebuildInRollLocksOutOldMember` | Fixed |  |
+| `RebuildInRollLocksOutOldMember` | Fixed | [rebuild-in-roll-locks-out](../bugs/rebuild-in-roll-locks-out.md) |
 | `ReinterpretedFieldMisleadsIndex` | Fixed | [index-check-of-migrations](../bugs/index-check-of-migrations.md) |
+| `RemovedItemIsCalledDroppedField` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `RenameLocksOutPlayersInMigration` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
-| `RenamedMapKeyLeavesRanking` | Fixed |  |
+| `RenamedMapKeyLeavesRanking` | Fixed | [joined-definitions](../bugs/joined-definitions.md) |
 | `RetriedDropLeavesIndex` | Fixed | [dropped-index-comes-back](../bugs/dropped-index-comes-back.md) |
 | `RetryWithNullFieldLosesResult` | Fixed | [http-forms](../bugs/http-forms.md) |
 | `RollRefusesRepairOfOwnCodec` | Fixed | [operators-values](../bugs/operators-values.md) |
 | `RollRefusesSoundIfMatch` | Fixed | [roll-changed-tags](../bugs/roll-changed-tags.md) |
 | `RollbackOutrunsCheckOfIndex` | Fixed | [index-check-of-migrations](../bugs/index-check-of-migrations.md) |
+| `ScanForMovedFieldNeverEnds` | Fixed | [scan-for-moved-field-never-ends](../bugs/scan-for-moved-field-never-ends.md) |
+| `ScanForMovedFieldOutlastsStart` | Fixed | [scan-for-moved-field-never-ends](../bugs/scan-for-moved-field-never-ends.md) |
+| `SetterLocksOutPlayersInMigration` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
 | `SlowCodecStopsImport` | Fixed | [operators-values](../bugs/operators-values.md) |
 | `SlowCommitsStallAddShard` | Fixed | [slow-commits-stall-move](../bugs/slow-commits-stall-move.md) |
 | `SlowCommitsStopBackups` | Fixed | [slow-commits-stop-backups](../bugs/slow-commits-stop-backups.md) |
 | `SlowFollowerFillsLeadersDisk` | Fixed | [long-refill](../bugs/long-refill.md) |
+| `SoldTwinWipesKeptItem` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `StalledWatchersHoldUpOtherKeys` | Fixed | [stalled-watchers-held-up-small-keys](../bugs/stalled-watchers-held-up-small-keys.md) |
-| `TimedOutPutAllStallsHealthyShard` | Fixed |  |
+| `TimedOutPutAllStallsHealthyShard` | Fixed | [message-digested-its-write](../bugs/message-digested-its-write.md) |
 | `TimedOutWritesEndLate` | Fixed | [message-digested-its-write](../bugs/message-digested-its-write.md) |
 | `TransactionIsDatedBeforeEarlierWrite` | Fixed | [renewed-key-absent-in-past](../bugs/renewed-key-absent-in-past.md) |
 | `TypedMigrationLosesMovedGold` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
 | `TypedMigrationMisreadsEarlierVersion` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
+| `UnsetFieldEndsCheckOfMigration` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
 | `UpgradeEndsVersionedService` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
 | `WideningCorruptsKotlinUnsigned` | Fixed | [migration-changed-kotlin-bits](../bugs/migration-changed-kotlin-bits.md) |
 | `WrappedSubtypesLeaveIndexEmpty` | Fixed | [subtypes-in-indexes](../bugs/subtypes-in-indexes.md) |

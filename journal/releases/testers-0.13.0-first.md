@@ -11,11 +11,11 @@ Each find is a program in `testing/faults`, and [the table](bugs-0.13.0.md) says
 | The level, the roll, `import`, a full heap | 28 min | 8 | 7 |
 | Indexes and mirrors | 25 min | 14 | 7 |
 | Outcomes and timers | 24 min | 5 | 4 |
-| Declared versions | about 20 min of runs, after reading | 14 | 8 or more |
-| HTTP and tokens | the same | see the table | most |
-| The servers | the same | see the table | most |
+| Declared versions | about 20 min of runs, after 30 of reading | 15 | 10 |
+| HTTP and tokens | the same | 9 | 7 |
+| The servers | the same | 3 | 2 |
 
-**The fixes brought about as many bugs as the tests of 0.12.0 found.** Several lost data. Three causes came up again and again:
+**The fixes brought more bugs than the tests of 0.12.0 found.** Several lost data. Three causes came up again and again:
 
 - One build spoke for all. A canary or a read-only service rewrote a value, or defined an index, by its own class.
 - A new check guessed, and so refused sound data or passed unsound data.
@@ -28,6 +28,7 @@ The second round of fixes, for those finds, has had no tester of its own.
 - **The outside record check on 0.12.0:** four fresh seeds, with 4.1 million calls and 98 faults, lost or doubled no write and read no stale value. No run was clean. Seven reports were known bugs, and 38 were late calls on saturated cores, which show nothing. It has not been run on the fixed code.
 - **An exact model of 0.12.0:** 96,000 writes in 11 runs, and 200,000 through resizing, `replace`, `grow`, rebuilds and restores.
 - **The roll,** with kills, pauses and steps back, on the bundled store with TLS and on PostgreSQL without. The game's timeout was 40 s, so short stalls would not show. So did `add-shard`, a backup and eight indexes in mid-roll.
+- **The servers:** 16 deletions of an outdated shard folder amid kills and pauses, moves and backups under 26 faults, and 500,000 topics. The fixes to parked commits, a failed server's exit, full merges, HTTPS and the limits on connections had no tester.
 - **Retries** of 19 kinds of call under an exception's id, also beside 0.12.0. Refused sent commands stayed listed on both stores.
 
 ## Leads that nobody has run
