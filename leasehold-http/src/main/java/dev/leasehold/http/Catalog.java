@@ -6,7 +6,6 @@ import dev.leasehold.Procedure;
 import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.access.TokenTable;
-import dev.leasehold.internal.api.OwnTables;
 import dev.leasehold.internal.value.TableNames;
 import java.util.Collection;
 import java.util.List;
@@ -20,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Catalog {
   /** A table, and the form of its values. */
-  record Served<V>(Table<V> table, ValueForm<V> form) {
+  record Served<V>(Table<V> table, ValueForm<V> form, TokenTable tokens) {
     String tagOf(V value) {
-      return form.tagOf(value, OwnTables.isUpgraded(table));
+      return form.tagOf(value, tokens.isUpgraded());
     }
   }
 
@@ -83,7 +82,8 @@ final class Catalog {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private <V> Served<V> open(String name, Codec<V> codec) {
     Table<V> view = (Table<V>) views.get(name);
-    return new Served<>(view != null ? view : member.table(name, codec), new ValueForm<>(codec));
+    return new Served<>(
+        view != null ? view : member.table(name, codec), new ValueForm<>(codec), tokens);
   }
 
   Map<String, Ranking> rankingsOf(String table) {
