@@ -101,6 +101,23 @@ class KnownVersionIssuesTest {
     expectedToFail("The old build reads it until a migration", works(news.get(0)::value));
   }
 
+  static class WithLives {
+    public long gold = 1;
+    public int lives = 3;
+  }
+
+  @Test
+  void aMigrationAfterAFieldWithADefaultWasRolledBack() {
+    Table<Old> old = cluster.member().table("player", OLD);
+    try (Leasehold canary = cluster.member()) {
+      canary.table("player", Codecs.json(WithLives.class)).put("ada", new WithLives());
+    }
+    assertThat(old.get("ada")).isEqualTo(new Old(1));
+
+    Table<Player> players = cluster.member().table("player", NEW);
+    expectedToFail("The new build reads what the old one does", works(() -> players.get("ada")));
+  }
+
   /** It moves the retired gold into its coins. */
   @Retired("gold")
   @JsonSerialize(using = PurseWriter.class)
