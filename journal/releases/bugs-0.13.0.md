@@ -102,12 +102,13 @@ Some fixes leave a narrower case, which the [known issues](../../docs/known-issu
 
 ## Found since
 
-68 of 77 are fixed.
+67 of 77 are fixed.
 
 | Program | State | Told in |
 |---|---|---|
 | `AddedOptionalStopsMigration` | **Not begun** |  |
 | `CanaryBeginsSeasonAtVersionZero` | **Not begun** |  |
+| `ManySettingsStallMember` | **Partly fixed** | [many-settings-stall-member](../bugs/many-settings-stall-member.md) |
 | `OtherServicesMigrationLocksOutOldBuild` | **Not begun** |  |
 | `RebuildLetsOldMemberBackIn` | **Not begun** | [rebuild-in-roll-locks-out](../bugs/rebuild-in-roll-locks-out.md) |
 | `RepairInUpgradeRevivesToken` | **Not begun** |  |
@@ -140,7 +141,6 @@ Some fixes leave a narrower case, which the [known issues](../../docs/known-issu
 | `LargePutWithoutNullsNeverLands` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `LongNameInPutFillsHeap` | Fixed | [put-wipes-field](../bugs/put-wipes-field.md) |
 | `LongRefusalCostsLease` | Fixed | [large-transaction-costs-lease](../bugs/large-transaction-costs-lease.md) |
-| `ManySettingsStallMember` | Fixed | [many-settings-stall-member](../bugs/many-settings-stall-member.md) |
 | `ManySubtypesRefuseIndex` | Fixed | [subtypes-in-indexes](../bugs/subtypes-in-indexes.md) |
 | `MigrateDiscardsNextVersionsField` | Fixed | [mistakes-in-the-fixes-of-versions](../bugs/mistakes-in-the-fixes-of-versions.md) |
 | `MigrateOutrunsCheckOfIndex` | Fixed | [index-check-of-migrations](../bugs/index-check-of-migrations.md) |
